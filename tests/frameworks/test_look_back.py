@@ -32,11 +32,13 @@ def test_replayers_match_every_step_of_torchtitan(tmp_path, service, split, team
     assert look_back_on(job, job.errors, 8, team) == dict.fromkeys(range(1, 9), "matches")
 
 
-def test_only_the_step_of_lightning_with_an_unseen_error_differs(tmp_path, service):
+def test_all_steps_of_lightning_match_but_one_with_an_unseen_error(tmp_path, service):
+    """A `LightningModule` can read its trainer, which the log lacks. So the doubt only stays."""
     job = Job(tmp_path, service, EXAMPLES / "lightning_fit.py")
     assert {each.error for each in job.train(tmp_path / "out", **UNSEEN)} == {""}
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
-    assert found == dict.fromkeys(range(1, 13), "matches") | {5: "differs"}
+    assert found.pop(5).startswith("its replay differs, but the log lacks")
+    assert list(found.values()) == ["matches"] * 11
 
 
 @pytest.mark.parametrize("layout", [(), (2,), (1, 2)], ids=["data", "tensor", "pipeline"])

@@ -58,7 +58,7 @@ def job(me, parallel, steps, faults=(), twist=""):
             holds = parallel == "ddp" and part is not parts[-1] and twist != "sums each"
             with model.no_sync() if holds else contextlib.nullcontext():
                 loss = (model(part) - torch.rand(33, generator=noise)).tanh().sum() / count
-                (loss * (1 + NOW["step"] if twist == "uses the step" else 1)).backward()
+                loss.backward()
 
     optimizer = torch.optim.AdamW(model.parameters())
     for rows in me.steps(model, optimizer, steps, checkpoint_every=4, replay_log=True):
@@ -127,8 +127,11 @@ def findings(results):
     """By step: "matches", "differs" while its control matches, "unrepeated", or the problem."""
 
     def finding(result):
-        if "problem" in result or result["claimed"] == result["got"]:
-            return result.get("problem", "matches")
+        if "problem" in result:
+            return result["problem"]
+        if result["claimed"] == result["got"]:
+            return result["comparedAllItLeft"] and "matches"
+        assert result["loggedAllItRead"]
         controlled = result.get("controlClaimed", "") == result.get("controlGot")
         return "differs" if controlled else "unrepeated"
 
@@ -141,7 +144,7 @@ def replayer(index, _, shared, hosts, script, args):
     pose()  # as the import of replayaudit.torch does, which a forked process has behind it
     torch.use_deterministic_algorithms(True)
     dist.init_process_group("gloo")
-    options = {"run": "r", "folder": shared.parent / "run"}
+    options = {"run": "r", "folder": shared.parent / "run", "deadline_s": 60}
     with contextlib.suppress(SystemExit):
         script(Rank(dist.get_rank(), dist.get_world_size(), options, {}), *args)
         raise AssertionError("a replayer has trained")

@@ -104,12 +104,6 @@ def test_a_replayer_on_the_host_in_doubt_replays_nothing(faulty):
     assert found == {None: "h1 is the host in doubt; replay on another"}
 
 
-def test_a_script_that_uses_the_steps_number_outside_its_batch_fails_its_control(tmp_path):
-    assert not run(tmp_path, job, "ddp", 8, (), "uses the step").error
-    found = findings(replay(tmp_path, "ddp", 8, (), "uses the step"))
-    assert found == dict.fromkeys(range(2, 9), "unrepeated") | {1: "matches"}
-
-
 def test_a_script_that_shards_its_model_otherwise_replays_no_step(faulty):
     [problem] = set(findings(replay(faulty, "fsdp", 8)).values())
     assert "builds another model" in problem

@@ -34,6 +34,8 @@ from replayaudit.torch.state.training import State
 
 #: How far it looks into containers, and at how many of each one's last items.
 MAX_DEPTH, MAX_ITEMS = 4, 256
+#: A longer container may be a data set, and is not looked into.
+MAX_LENGTH = 4096
 #: The items of a longer list share one name, since it may grow with each step.
 MAX_NAMED_ITEMS = 8
 #: The most that is read of what may be a data set: of the script's variables, and of containers.
@@ -118,7 +120,7 @@ def _items_of(value: Any, opens_objects: bool) -> list[tuple[Any, Any]]:
     if is_record or (opens_objects and not is_other):
         value = _fields_of(value)
     for kind in dict, list, tuple, deque:
-        if isinstance(value, kind) and kind.__len__(value) <= 16 * MAX_ITEMS:  # type: ignore[arg-type]
+        if isinstance(value, kind) and kind.__len__(value) <= MAX_LENGTH:  # type: ignore[arg-type]
             if not isinstance(value, dict):
                 return list(enumerate(kind.__iter__(value)))  # type: ignore[arg-type]
             # Another key, such as a module, has no name that all ranks share. Its place stands in.
@@ -205,6 +207,7 @@ class _Change(NamedTuple):
     name: str
     value: int
     is_computed: bool
+    is_tensor: bool
     #: How it was written: where, its size, how often in place, and whether with zeros.
     manner: tuple[object, ...]
 
@@ -257,6 +260,24 @@ class Leftovers:
         changes = list(self._changes())
         return {each.name for each in changes} - {c.name for c in changes if not c.is_computed}
 
+    def beginnings(self) -> int:
+        """A hash of all that the function found there, and had not written itself."""
+        found, before = list[tuple[Place, int]](), dict[Place, int]()
+        for look in self._looks:
+            now = dict(zip(look.places, map(int, look.fingerprints), strict=True))
+            found += () if look.counts else sorted(now.items() - before.items())
+            before = now
+        return draw(repr(found))
+
+    def tensors(self) -> tuple[set[int], set[int]]:
+        """The fingerprints of those that the run has made or changed, and of all that it left."""
+        looks = self._looks[-1:]
+        pairs = (
+            pair for each in looks for pair in zip(each.places, each.fingerprints, strict=True)
+        )
+        left = {int(value) for place, value in pairs if place in looks[0].forms}
+        return {each.value for each in self._changes() if each.is_tensor}, left
+
     def _changes(self) -> Iterator[_Change]:
         for looks in self._looks, *([each] for each in self._summands):
             before, forms = dict[Place, int](), dict[Place, _Form]()
@@ -265,7 +286,8 @@ class Leftovers:
                 for place, value in now.items() if look.counts else ():
                     if before.get(place) != value:
                         manner = _manner(value, look.forms.get(place), forms.get(place))
-                        yield _Change(place[0], value, place in look.computed, (place, *manner))
+                        kind = place in look.computed, place in look.forms
+                        yield _Change(place[0], value, *kind, (place, *manner))
                 before, forms = now, look.forms
 
     def _look_at(self, values: Mapping[Place, Value], counts: bool) -> _Look:

@@ -7,10 +7,12 @@ reads it. log_files.py has the format.
 """
 
 import contextlib
+import inspect
 import json
 import logging
 import os
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -39,6 +41,7 @@ from replayaudit.torch.history.log_writer import LogWriter, Slice
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
+from replayaudit.torch.history.variables import ScriptVariables
 from replayaudit.torch.internals import alone
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import Fingerprint, combine, fingerprints, local
@@ -48,7 +51,7 @@ from replayaudit.torch.replay.runner import Run, Runner
 from replayaudit.torch.replay.script import Attributes
 from replayaudit.torch.screen.held import Held
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state.training import State
+from replayaudit.torch.state.training import State, resolved
 
 #: The adapters whose micro-batches a replayer can run, by their classes' names.
 FRAMEWORKS = "AuditedTrainer", "AuditedTitan", "AuditedFit", (_MEGATRON := "AuditedLoop")
@@ -103,6 +106,11 @@ class ReplayLog:
         self._world, self._state, self._settings = world, state, settings
         self._runner, self._held, self._setup = runner, held, setup
         self._attributes = Attributes(state.modules, buffers_travel=True)
+        self._variables = ScriptVariables(state)
+        runner.logged_leftovers = self._variables.left
+        #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
+        #: and that are still there. A replay takes any other only if another host had it too.
+        self._made: set[int] | None = None
         self._folder = world.folder.path / IN_RUN_FOLDER
         if given := settings.replay_log_disk or settings.replay_log_folder:
             # Several runs may be given the same.
@@ -142,7 +150,10 @@ class ReplayLog:
                 "recomputation": self._runner.recomputation.pack(),
                 "micro-batches": [],
             }
-            gradient.on_add = partial(self._add, step)
+            gradient.on_add = partial(self._add, step, weakref.proxy(gradient))
+            if self._made is None:
+                loaded = state.persistent_buffers().values() if gradient.step > 1 else ()
+                self._made = set(map(int, resolved(fingerprints(list(map(local, loaded))))))
             left, sums = (
                 partial(left_by_a_run, state, self._weights),
                 self._weights.shards > 1 and not state.pending,
@@ -198,6 +209,11 @@ class ReplayLog:
         step.details["shed"] = int(run.recorder.shed)
         step.details |= {"given": len(step.tensors), "answers": [], "has sums": transcript.has_sums}
         step.details["after sums"] = transcript.after_sums.result()
+        made, (new, left) = self._made or set(), transcript.leftovers.tensors()
+        step.details["made"] = [at for at, each in enumerate(step.given) if int(each) in made]
+        self._made = new | (made & left)
+        step.details["began with"] = transcript.leftovers.beginnings()
+        step.details["is rerun"] = transcript.is_rerun
         step.details["partners"] = sorted(transcript.partners)
         for form, copies in transcript.answers + transcript.sums:
             step.details["answers"].append([form, len(step.tensors), len(copies)])
@@ -254,14 +270,21 @@ class ReplayLog:
                 self._writer = LogWriter(self._folder, *who, heading, weights.width)
         self._tell()
 
-    def _add(self, step: _Step, batch: Batch, added: MicroBatch, is_drawn: bool) -> None:
+    def _add(
+        self, step: _Step, gradient: Gradient, batch: Batch, added: MicroBatch, is_drawn: bool
+    ) -> None:
         with self._logging():
+            if gradient.has_functions and "variables" not in step.details:
+                step.details["variables"] = self._variables.for_the_log(
+                    gradient.snapshot, step.keep
+                )
             call, rng_state = batch.pack_as_it_is(own := list[Tensor]()), dict(added.rng_state)
             generators = rng_state.pop("torch")
             step.details["micro-batches"].append(
                 {
                     "call": [call, step.keep(own)],
                     "drawn": is_drawn,
+                    "function": name_of(added.function),
                     "chance": rng_state,
                     "generators": [list(generators), step.keep(list(generators.values()))],
                     "changes": step.keep_attributes(self._attributes.among(added.changes)),
@@ -332,13 +355,16 @@ def note_path(run_folder: Path, attempt: int) -> Path:
 def left_by_a_run(
     state: State, weights: LoggedWeights, with_gradients: bool
 ) -> tuple[list[Tensor], list[Tensor]]:
-    """What never leaves the chip, and if asked all gradients.
-
-    Of the buffers it has those that every checkpoint holds. Any other shows as it is used.
-    """
+    """The gradients that never leave the chip, and if asked all of them."""
     unshared = (getattr(each, "main_grad", each.grad) for each in weights.unshared)
-    kept = *state.persistent_buffers().values(), *(each for each in unshared if each is not None)
+    kept = (each for each in unshared if each is not None)
     return list(map(local, kept)), list(map(local, state.gradients() if with_gradients else ()))
+
+
+def name_of(function: Any) -> str:
+    """Tells the functions of a script apart."""
+    code = getattr(inspect.unwrap(getattr(function, "func", function)), "__code__", None)
+    return f"{code.co_qualname}:{code.co_firstlineno}" if code else type(function).__qualname__
 
 
 def scalers_of(state: State) -> list[GradScaler]:

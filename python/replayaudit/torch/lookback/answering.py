@@ -58,7 +58,7 @@ class Answering(Transcript):
     def launch(self, call: Collective, launch: Callable[[], Any]) -> Any:
         with internals.unwatched():
             for each in call.sent if call.pattern != "broadcast" else ():
-                if self._has_unknowns and _is_unknown(each):
+                if self._has_unknowns and (_is_unknown(each) or self._is_mixed(call, each)):
                     self._unknown.add(self._count)
                 elif self._keeps_buckets and call.scale and internals.in_backward():
                     self._buckets[self._count] = each.detach().clone()
@@ -101,6 +101,10 @@ class Answering(Transcript):
         """
         has_later_sums = self._weights.shards == 1 and self._record.details["after sums"] != 0
         return bool(has_later_sums and call.scale and internals.in_backward())
+
+    def _is_mixed(self, call: Collective, bucket: Tensor) -> bool:
+        """Whether only some of its weights carry a gradient. `AfterBuckets` has checked all."""
+        return self._is_followed(call) and bool(bucket.isnan().any())
 
     def _gather(self, parameters: list[Any], result: Tensor) -> None:
         """The whole model stays on the host, since a device may hold only a part of it."""

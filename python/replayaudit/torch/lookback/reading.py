@@ -8,7 +8,7 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial, wraps
 from pathlib import Path
@@ -52,6 +52,8 @@ class Record(NamedTuple):
     #: Which part of the weights the rank had, and their fingerprint.
     places: list[Place]
     held: int
+    #: Those of the first `tensors`, which the step was given.
+    given: list[int]
 
 
 def _from_either_copy(
@@ -173,23 +175,29 @@ class AttemptLog:
             found.update(partners)
         return sorted(found)
 
+    def controls(self, rank: int, step: int) -> Iterator[int]:
+        """The ranks on other hosts that have that rank's part in another replica."""
+        replica, host = self.replica_of(rank, step), self.chip(rank).host
+        others = (r for r in self.peers_of(rank) if r not in replica and self.chip(r).host != host)
+        return (r for r in others if self.replica_of(r, step).index(r) == replica.index(rank))
+
     @_from_either_copy
     def record(self, rank: int, step: int) -> Record:
         frames = self.frames(step)
         details, tensors = self._details(rank, step)
-        gradients, buffers, summed, sent = details["outcome"]
-        outcome = Outcome(gradients, buffers, summed, [(form, value) for form, value in sent])
-        given = combine(resolved(fingerprints(tensors[: details["given"]])))
+        outcome = Outcome(*details["outcome"])
+        outcome = outcome._replace(sent=[(form, value) for form, value in outcome.sent])
+        given = resolved(fingerprints(tensors[: details["given"]]))
         places, held = self.places(rank), frames[rank].held
         total = sum(each.term for each in frames) % PRIME
-        if term_of(held, given, outcome) != frames[rank].term or {f.total for f in frames} != {
-            total
-        }:
+        if term_of(held, combine(given), outcome) != frames[rank].term or {
+            f.total for f in frames
+        } != {total}:
             raise LogError(f"the log of step {step} is not what the ranks tallied in that step")
         others = (each for each in self.peers_of(rank) if frames[each].held != held)
         if any(same_shards(places, self.places(each)) for each in others):
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
-        return Record(step, details, tensors, outcome, places, held)
+        return Record(step, details, tensors, outcome, places, held, list(map(int, given)))
 
     @_from_either_copy
     def check_after_sums(self, rank: int, step: int) -> None:

@@ -1,31 +1,33 @@
 """Runs one rank's logged step in this process, as the job ran it. It never updates a weight."""
 
+import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-import torch
 from torch import Tensor
-from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.digest import draw
+from replayaudit.torch.capture.leftovers import Place, Value
 from replayaudit.torch.capture.transcript import Outcome
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.history.logged_weights import LoggedWeights
-from replayaudit.torch.history.replay_log import scalers_of
-from replayaudit.torch.internals import alone, unwatched
-from replayaudit.torch.kernels.fingerprint import combine, fingerprints, local
-from replayaudit.torch.lookback.answering import Answering, make_unknown
+from replayaudit.torch.history.replay_log import name_of
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.lookback.answering import Answering
+from replayaudit.torch.lookback.beyond_the_log import uncompared_write, unlogged_read
 from replayaudit.torch.lookback.posing import Pose
-from replayaudit.torch.lookback.reading import AttemptLog, Record
+from replayaudit.torch.lookback.reading import AttemptLog
+from replayaudit.torch.lookback.setting import Setting, Vouched, variable_unlike
 from replayaudit.torch.lookback.team import RanOtherwiseError
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.others import Theirs
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Runner
-from replayaudit.torch.replay.script import Attributes, Snapshot
+from replayaudit.torch.replay.script import Snapshot
 from replayaudit.torch.screen.held import Held
+from replayaudit.torch.screen.levels import Shed
 from replayaudit.torch.screen.recomputation import Recomputation
-from replayaudit.torch.state.training import State, ddp_wrappers, resolved
+from replayaudit.torch.state.training import State
 
 
 class Example(NamedTuple):
@@ -35,146 +37,176 @@ class Example(NamedTuple):
     batch: Batch
 
 
+class Comparison(NamedTuple):
+    #: Digests of what a replica claimed, and of what this team got.
+    claimed: str
+    got: str
+    #: Why their being equal does not clear the step, or their differing proves no error. Or "".
+    beyond_the_log: str
+
+
+class _Replay(NamedTuple):
+    claimed: Outcome
+    got: Outcome
+    #: The names in `got.left` that stand for a tensor.
+    tensors: set[str]
+    #: Something that the step may have read, and the log lacks. And the same for what it left.
+    unlogged: str
+    uncompared: str
+
+
 class Repeater:
     def __init__(self, pose: Pose, state: State, runner: Runner) -> None:
         self._pose, self._state, self._runner = pose, state, runner
         self._weights = LoggedWeights(state, pose.replicas)
-        self._attributes = Attributes(state.modules, buffers_travel=True)
-        self._sharded = [each for each in state.modules if isinstance(each, FSDPModule)]
-        self._has_ddp = bool(ddp_wrappers(state.models))
-        self._gradient = Gradient(state, Held(), 0)
-        self._gradient.repeatable, self._gradient.replaying = False, True
+        self._setting, self._shared = Setting(state, self._weights), set[int]()
+        runner.logged_leftovers = self._look
         #: The micro-batches of the script's first step, and the first batch that one of them drew.
         self.examples: list[Example] = []
         self.drawn_example: Batch | None = None
-        #: How many micro-batches the step that is being replayed has.
-        self.micro_batches = 0
-        self._script: Snapshot | None = None
+        #: Of the step that is being replayed: how many micro-batches it has, and whether the job
+        #: went on with a rerun of it.
+        self.micro_batches, self.is_rerun = 0, False
+        #: Something that it has read, and that the log lacks.
+        self.unlogged = ""
+        #: The names of plain numbers that come out otherwise in every run, as timers do.
+        self._timers = set[str]()
         self._rest: Iterator[dict[str, Any]] = iter(())
-        self._tensors: list[Tensor] = []
+        #: All values that the run's leftovers have had.
+        self._looked_at: list[tuple[Place, Value]] = []
 
     def add_example(self, function: Callable[..., Any], call: Any) -> None:
         """Call it just before the script runs that micro-batch."""
-        self._script = self._script or Snapshot(self._state, function, Theirs())
+        self._setting.script = self._setting.script or Snapshot(self._state, function, Theirs())
         self.examples.append(Example(function, Batch(call, self._state.holders)))
 
-    def compare(self, log: AttemptLog, rank: int, step: int) -> list[str]:
-        """Digests of what that rank's replica claimed, and of what this team gets.
-
-        Raises LogError, on all members alike.
-        """
-        team = self._pose.team
-        for keeps_buckets in False, True:
-            with team.agreeing():
-                # What went to a rank outside the team would never be compared.
-                if len(ranks := log.replica_of(rank, step)) != len(team.ranks):
-                    raise LogError(f"in step {step}, other ranks exchanged activations than usual")
-                shards = log.shards(ranks[team.seat], step, self._weights)
-                self._set_state(record := log.record(ranks[team.seat], step), shards)
-            claimed, got = self._run(record, shards, keeps_buckets)
-            has_other_buckets = self._has_ddp and claimed != got and claimed[:2] == got[:2]
-            found = team.gather([claimed.digest(), got.digest(), has_other_buckets])
-            *digests, needs_buckets = zip(*found, strict=True)
-            if not any(needs_buckets):
-                break
-        return [f"{draw(*each):016x}" for each in digests]
+    def compare(self, log: AttemptLog, rank: int, step: int) -> Comparison:
+        """Replays that rank's replica. Raises LogError, on all members alike."""
+        team, has_ddp = self._pose.team, bool(self._state.ddps)
+        replay = self._replay(log, rank, step, keeps_buckets=False)
+        alike = replay.claimed[:2] == replay.got[:2]
+        if keeps_buckets := any(team.gather(has_ddp and alike and _sent_otherwise(replay))):
+            replay = self._replay(log, rank, step, keeps_buckets)
+        if any(team.gather(bool(self._left_otherwise(replay) - replay.tensors))):
+            more = [self._replay(log, rank, step, keeps_buckets) for _ in range(2)]
+            self._timers |= _timers_in([replay, *more])
+        claimed, got = (self._without_timers(each, replay) for each in replay[:2])
+        unlogged, numbers = replay.unlogged, self._left_otherwise(replay)
+        if numbers and claimed[:4] == got[:4] and numbers.isdisjoint(replay.tensors):
+            unlogged = unlogged or f"the source of {min(numbers)}"  # A clock may be coarse.
+        mine = [claimed.digest(), got.digest(), unlogged, replay.uncompared]
+        *both, unlogged_by_seat, uncompared_by_seat = zip(*team.gather(mine), strict=True)
+        if both[0] == both[1]:
+            what, problem = max(uncompared_by_seat), "the step leaves {}, which is not compared"
+        else:
+            what, problem = max(unlogged_by_seat), "its replay differs, but the log lacks {}"
+        digests = [f"{draw(*each):016x}" for each in both]
+        return Comparison(digests[0], digests[1], what and problem.format(what))
 
     def drawn(self) -> Any:
         """What the job's micro-batch drew at this point."""
         logged = next(self._rest, None)
         if not (logged and logged["drawn"] and self.drawn_example):
             raise LogError("the script draws other batches than the job did")
-        return self._take_on(logged, self.drawn_example)[0][0]
+        with self.unclaimed():
+            return self._setting.begin_micro_batch(self._vouched, logged, self.drawn_example)[0][0]
 
-    def _run(
-        self, record: Record, shards: list[Tensor], keeps_buckets: bool
-    ) -> tuple[Outcome, Outcome]:
-        runner, details, team = self._runner, record.details, self._pose.team
-        answering = Answering(self._pose, self._state, self._weights, shards, record, keeps_buckets)
-        runner.transcribe, self._gradient.step = lambda: answering, record.step
-        learned = Recomputation.unpack(details["recomputation"])
-        self.micro_batches = count = sum(not each["drawn"] for each in details["micro-batches"])
-        # A framework's last micro-batch is the one that sums the gradients.
-        *earlier, last = self.examples
-        examples = iter([*(earlier + (earlier[-1:] or [last]) * count)[: count - 1], last])
-        self._rest = iter(details["micro-batches"])
-        with team.in_step(), runner.recording(self._gradient, recomputation=learned) as run:
-            run.recorder.checks_all = details["checks all"]
-            for logged in self._rest:
-                if logged["drawn"]:
-                    raise LogError("the script draws other batches than the job did")
-                function, batch = next(examples)
-                args, kwargs = self._take_on(logged, batch)
-                function(*args, **kwargs)
+    @contextlib.contextmanager
+    def unclaimed(self) -> Iterator[None]:
+        self._runner.in_micro_batch(False)
+        self._runner.note_leftovers(self._gradient, counts=True)
+        try:
+            yield
+        finally:
+            self._runner.in_micro_batch(True)
+
+    def _replay(self, log: AttemptLog, rank: int, step: int, keeps_buckets: bool) -> _Replay:
+        team, runner = self._pose.team, self._runner
+        with team.agreeing():
+            # What went to a rank outside the team would never be compared.
+            if len(ranks := log.replica_of(rank, step)) != len(team.ranks):
+                raise LogError(f"in step {step}, other ranks exchanged activations than usual")
+            shards = log.shards(ranks[team.seat], step, self._weights)
+            self._vouched = Vouched(log, ranks[team.seat], step, self._shared)
+            self._setting.begin_step(self._vouched, shards)
+        record, state, held = self._vouched.record, self._state, Held()
+        details = record.details
+        answering = Answering(self._pose, state, self._weights, shards, record, keeps_buckets)
+        runner.transcribe, self._looked_at = lambda: answering, []
+        self.is_rerun, self.unlogged = details["is rerun"], ""
+        self._gradient = gradient = Gradient(state, held, step, wary=True)
+        gradient.shed = Shed(details["shed"])
+        gradient.began = held.peek(list(map(local, state.tensors().values())))
+        with team.in_step(), contextlib.ExitStack() as stack:
+            for place, (logged, (function, like)) in enumerate(self._micro_batches(details)):
+                args, kwargs = self._setting.begin_micro_batch(self._vouched, logged, like)
+                if name_of(function) != logged["function"]:
+                    self.unlogged = f"the function {logged['function']}"
+                if not place:
+                    gradient.add(function, (args, kwargs))
+                    found = self._setting.variables.begin_step(gradient.snapshot)
+                    unlike, changes = variable_unlike(record, found), gradient.snapshot.mark()
+                    learned = Recomputation.unpack(details["recomputation"])
+                    run = stack.enter_context(runner.recording(gradient, recomputation=learned))
+                    run.recorder.checks_all = details["checks all"]
+                runner.note_leftovers(gradient, counts=False)
+                gradient.results.append(function(*args, **kwargs))
+                runner.note_leftovers(gradient, counts=True, returned=True)
+        gradient.note_writes()
+        gradient.close()
         run.recorder.resolve()
         runner.end_step()
         answering.seal(run.recorder.claim)
         claimed, got = answering.compared()
         with team.agreeing():
             if claimed != got and (alarm := run.recorder.alarm()):
-                problem = f"this replayer raised an alarm in step {record.step}: {alarm}"
-                raise RanOtherwiseError(problem)
-        return claimed, got
+                raise RanOtherwiseError(f"this replayer raised an alarm in step {step}: {alarm}")
+        if answering.leftovers.beginnings() != details["began with"]:
+            unlike = unlike or "a value that a module or a variable began with"
+        unlogged = self.unlogged or unlike
+        unlogged = unlogged or unlogged_read(state, function, gradient.snapshot, found)
+        tensors = {place[0] for place, each in self._looked_at if isinstance(each, Tensor)}
+        uncompared = uncompared_write(gradient, changes, [each for _, each in self._looked_at])
+        return _Replay(claimed, got, tensors, unlogged, uncompared)
 
-    def _set_state(self, record: Record, shards: list[Tensor]) -> None:
-        state, details, self._tensors = self._state, record.details, record.tensors
-        assert self._script
-        self._script.restore()
-        for module in self._sharded:  # It may have kept another step's weights gathered.
-            module.reshard()
-        self._weights.load([s[at.shard] for s, at in zip(shards, record.places, strict=True)])
-        weights = list(state.parameters.values())
-        is_comparable = self._weights.are_uncast and self._weights.is_shard_of(record.places)
-        own = [local(each) for each in weights if is_comparable]
-        if own and combine(resolved(fingerprints(own))) != record.held:
-            raise LogError(f"the log's weights are not those that step {record.step} had")
-        torch.clear_autocast_cache()
-        for weight, frozen, had in zip(
-            weights, details["frozen"], details["had gradients"], strict=True
-        ):
-            if weight.requires_grad == frozen:
-                weight.requires_grad_(not frozen)
-            if not had:
-                weight.grad = None
-            elif weight.grad is None:
-                weight.grad = torch.zeros_like(weight)
-        with unwatched():
-            for gradient in (local(each.grad) for each in weights if each.grad is not None):
-                make_unknown([gradient]) if details["carries gradients"] else gradient.zero_()
-            for scaler, logged in zip(scalers_of(state), details["scales"], strict=False):
-                if (scale := alone.scale_of(scaler)) is not None:
-                    scale.fill_(logged if isinstance(logged, float) else record.tensors[logged])
-        self._attributes.put(self._attributes_in(details["attributes"]), Theirs())
+    def _micro_batches(self, details: dict[str, Any]) -> Iterator[tuple[dict[str, Any], Example]]:
+        """Each logged one, and the script's own that it is like. `drawn` takes those between."""
+        self.micro_batches = count = sum(not each["drawn"] for each in details["micro-batches"])
+        # A framework's last micro-batch is the one that sums the gradients.
+        *earlier, last = self.examples
+        examples = iter([*(earlier + (earlier[-1:] or [last]) * count)[: count - 1], last])
+        self._rest = iter(details["micro-batches"])
+        for logged in self._rest:
+            if logged["drawn"]:
+                raise LogError("the script draws other batches than the job did")
+            yield logged, next(examples)
 
-    def _take_on(self, logged: dict[str, Any], like: Batch) -> Any:
-        """Sets what a micro-batch began with, and returns its arguments."""
-        assert self._script
-        for change in self._attributes.in_place_of([], self._attributes_in(logged["changes"])):
-            change.redo()
-        (call, first), chance = logged["call"], logged["chance"]
-        try:
-            arguments = like.unpack(call, self._tensors[first:])
-        except KeyError as error:
-            raise LogError(f"its batch has a {error}, which the script's first one lacks") from None
-        names, first = logged["generators"]
-        version, words, gauss = chance["python"]
-        self._state.set_rng_state(
-            {
-                "torch": dict(zip(names, self._tensors[first:], strict=False)),
-                "python": (version, tuple(words), gauss),
-                "numpy": tuple(chance["numpy"]),
-            }
-        )
-        self._script.set_generator_states([_state_in(*each) for each in chance.get("own", ())])
-        return arguments
+    def _look(self, gradient: Gradient, with_result: bool) -> dict[Place, Value]:
+        values = self._setting.variables.left(gradient, with_result)
+        self._looked_at += values.items()
+        return values
 
-    def _attributes_in(self, kept: list[Any]) -> list[tuple[int, str, Any]]:
-        plain, named, first = kept
-        pairs = zip(named, self._tensors[first:], strict=False)
-        return [*plain, *((place, key, tensor) for (place, key), tensor in pairs)]
+    def _left_otherwise(self, replay: _Replay) -> set[str]:
+        claimed, got = (self._without_timers(each, replay).left for each in replay[:2])
+        return {name for name, _ in claimed.items() ^ got.items()}
+
+    def _without_timers(self, outcome: Outcome, replay: _Replay) -> Outcome:
+        timers = self._timers - replay.tensors
+        return outcome._replace(left={n: v for n, v in outcome.left.items() if n not in timers})
 
 
-def _state_in(kind: str, state: Any) -> tuple[str, Any]:
-    if isinstance(state, dict) and "bytes" in state:
-        state = torch.frombuffer(bytearray.fromhex(state["bytes"]), dtype=torch.uint8)
-    return kind, state
+def _sent_otherwise(replay: _Replay) -> bool:
+    return replay.claimed.sent != replay.got.sent
+
+
+def _timers_in(replays: list[_Replay]) -> set[str]:
+    """The numbers that each of these runs of one step left otherwise, if all else was alike.
+
+    They follow from nothing that the step was given, so they have no right value.
+    """
+    first = replays[0]
+    values = {name: {each.got.left.get(name) for each in replays} for name in first.got.left}
+    timers = {name for name, each in values.items() if len(each) == len(replays)} - first.tensors
+    is_steady = all(each.got[:4] == first.got[:4] for each in replays)
+    is_steady &= all(len(values[name]) == 1 for name in first.tensors & values.keys())
+    return timers if is_steady and not any(each.uncompared for each in replays) else set()

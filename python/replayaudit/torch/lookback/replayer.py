@@ -7,6 +7,7 @@ checkpoint, and tells neither the service nor a spool anything.
 
 import contextlib
 import functools
+import inspect
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -36,6 +37,8 @@ from replayaudit.torch.screen.levels import DEFAULT_LEVEL, level_of
 from replayaudit.torch.settings import TorchSettings, this_chip
 from replayaudit.torch.state.training import State
 
+_ADAPTERS = "replayaudit.torch.adapters."
+
 
 class Replayer:
     """Has the public members of `Audit` and `FrameworkAudit`. Most have nothing to do."""
@@ -55,7 +58,7 @@ class Replayer:
             dist.init_process_group("fake", "env://")
         self._chip: Chip = options.get("chip") or this_chip(device, pose.own_rank)
         self._tasks = Tasks(pose, self._chip)
-        self.lineage, self.replaying = Lineage(), False
+        self._is_working = False
         problem, host = pose.team.problem, pose.order.chip.host
         if any(each.host == host for each in self._tasks.chips):
             problem = f"{host} is the host in doubt; replay on another"
@@ -64,6 +67,26 @@ class Replayer:
                 self._tasks.refuse(problem)
             raise SystemExit(0)  # A failure would have the launcher end the other replayers.
         pose.join_team()
+
+    @property
+    def replaying(self) -> bool:
+        """The script must leave what it left in the job, so it is told what it was told then."""
+        if not self._is_working:
+            return False
+        asker = getattr(inspect.currentframe(), "f_back", None)
+        is_adapter = asker and asker.f_globals.get("__name__", "").startswith(_ADAPTERS)
+        return bool(is_adapter) or self.repeats_a_rerun
+
+    @property
+    def repeats_a_rerun(self) -> bool:
+        """Whether the job went on with a rerun of this step, as after a repair."""
+        return self._repeater.is_rerun
+
+    @property
+    def lineage(self) -> Lineage:
+        if self._is_working:
+            self._repeater.unlogged = "audit.lineage"
+        return Lineage()
 
     def refuse(self, reason: str) -> None:
         if reason:
@@ -129,25 +152,20 @@ class Replayer:
         return self._repeater.micro_batches
 
     def draw(self, batches: Iterator[Any]) -> Any:
-        if self.replaying:
+        if self._is_working:
             return self._repeater.drawn()
         batch = next(batches)
         self._repeater.drawn_example = Batch(([batch], {}), self._state.holders)
         return batch
 
-    @contextlib.contextmanager
-    def unclaimed(self) -> Iterator[None]:
-        with contextlib.ExitStack() as stack:
-            if self.replaying:
-                self._runner.in_micro_batch(False)
-                stack.callback(self._runner.in_micro_batch, True)
-            yield
+    def unclaimed(self) -> contextlib.AbstractContextManager[None]:
+        return self._repeater.unclaimed() if self._is_working else contextlib.nullcontext()
 
     def begin_gradient(self, *batch: Any) -> None:
         self.refuse(NO_FUNCTION)
 
     def end_gradient(self) -> NoReturn:
-        self.replaying = True
+        self._is_working = True
         self._tasks.work(self._repeater, self._setup)
         raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 

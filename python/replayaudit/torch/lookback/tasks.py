@@ -78,28 +78,30 @@ class Tasks:
             log.frames(step)
             chip = log.chip(rank := self._order.rank)
             hosts = {log.chip(each).host for each in log.replica_of(rank, step) if each != rank}
-        claimed, got = repeater.compare(log, rank, step)
-        result = ReplayResult(chip=chip, claimed=claimed, got=got, partner_hosts=sorted(hosts))
-        result.compared_all_it_left = result.logged_all_it_read = True
+        found = repeater.compare(log, rank, step)
+        matches = found.claimed == found.got
+        result = ReplayResult(chip=chip, claimed=found.claimed, got=found.got)
+        result.partner_hosts.extend(sorted(hosts))
         with self._team.agreeing():
-            if claimed == got:
+            if matches:
                 log.check_after_sums(rank, step)
-            controls = [] if claimed == got and self._is_trusted else _controls(log, rank, step)
+            needs_one = not (matches and self._is_trusted)
+            controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:
-            result.control_claimed, result.control_got = repeater.compare(log, control, step)
+            result.control_claimed, result.control_got, *_ = repeater.compare(log, control, step)
             self._is_trusted = result.control_claimed == result.control_got
             if self._is_trusted:
-                return result
-        if claimed == got:
-            if result.control_claimed:
-                raise RanOtherwiseError(
-                    f"this replayer cannot repeat step {step} of any other host"
-                )
-            return result
-        with self._team.agreeing():
-            heading = log.heading(self._team.ranks[self._team.seat])
-            if unlike := preflight.difference(setup, heading["setup"], "the job"):
-                raise RanOtherwiseError(f"this replayer cannot repeat the job: {unlike}")
+                break
+        if controls and matches and not self._is_trusted:
+            raise RanOtherwiseError(f"this replayer cannot repeat step {step} of any other host")
+        if not (matches or (controls and self._is_trusted)):
+            with self._team.agreeing():
+                heading = log.heading(self._team.ranks[self._team.seat])
+                if unlike := preflight.difference(setup, heading["setup"], "the job"):
+                    raise RanOtherwiseError(f"this replayer cannot repeat the job: {unlike}")
+        result.compared_all_it_left = matches and not found.beyond_the_log
+        result.logged_all_it_read = not (matches or found.beyond_the_log)
+        result.problem = _text(found.beyond_the_log)
         return result
 
     def _taken(self) -> Iterator[ReplayTask]:
@@ -126,14 +128,6 @@ class Tasks:
             except (FileNotFoundError, json_format.ParseError):  # Another has it, or it is a draft.
                 continue
         return None
-
-
-def _controls(log: AttemptLog, rank: int, step: int) -> list[int]:
-    """A few ranks on other hosts, each of which has that rank's part in another replica."""
-    replica, host = log.replica_of(rank, step), log.chip(rank).host
-    others = (r for r in log.peers_of(rank) if r not in replica and log.chip(r).host != host)
-    alike = (r for r in others if log.replica_of(r, step).index(r) == replica.index(rank))
-    return list(itertools.islice(alike, CONTROLS))
 
 
 def _text(problem: object) -> str:

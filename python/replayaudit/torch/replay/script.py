@@ -183,12 +183,24 @@ class Snapshot:
 
     def variables(self) -> Iterator[tuple[str, Any]]:
         """The names and present values of those that are not the model's."""
+        return ((name, space.get(key)) for space, keys in self.spaces() for key, name in keys)
+
+    def spaces(self) -> Iterator[tuple[Any, list[tuple[str, str]]]]:
+        """The mappings that hold `variables`, with the key and the name of each."""
         for space, names in self._others:
             keys = sorted(space.keys() - OF_EVERY_MODULE, key=str) if names is None else names
-            yield from ((key, space.get(key)) for key in keys)
+            yield space, [(key, key) for key in keys]
         for name, cell in self._cells:
-            with contextlib.suppress(ValueError):  # It is empty.
-                yield name, cell.cell_contents
+            try:
+                _ = cell.cell_contents
+            except ValueError:  # It is empty.
+                yield {}, []
+            else:
+                yield _Slot(cell, CELL), [(CELL, name)]
+
+    def follows(self, value: object) -> bool:
+        """Whether it has looked into that object."""
+        return id(value) in self._seen
 
     def changed_tensors(self) -> list[Tensor]:
         """Those that differ from their copies, or have none and were written by an operator."""

@@ -1,0 +1,129 @@
+"""Finds what a replayed step reads or leaves that the log does not have.
+
+A difference proves an error only if the step read nothing of that kind, and a match clears the step
+only if it left nothing. The replayer runs the job's own code, so it can look in the job's place,
+which spares the job that time. Each function names one such thing, or gives "".
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from enum import Enum
+from functools import partial
+from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
+
+from replayaudit.torch.capture.leftovers import MAX_BYTES, Value
+from replayaudit.torch.history.variables import Binding, Packed, is_record
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.script import (
+    GENERATORS,
+    NUMBERS,
+    OF_EVERY_MODULE,
+    Change,
+    Snapshot,
+    is_plain_object,
+    is_the_scripts,
+    is_variable,
+)
+from replayaudit.torch.state.training import State
+
+#: These never change, are logged by themselves, or give a step nothing to compute with.
+_HARMLESS: Any = (
+    *(bytes, complex, frozenset, range, slice, Enum, PurePath, logging.Logger, GradScaler),
+    *(torch.dtype, torch.device, torch.Size, dist.ProcessGroup, dist.DeviceMesh, *GENERATORS),
+)
+
+
+def unlogged_read(
+    state: State, function: Any, snapshot: Snapshot, found: Mapping[str, tuple[Binding, Packed]]
+) -> str:
+    """`found` are the variables as the step began. An adapter answers for its framework's own."""
+    own = {id(each) for each in (*state.modules, *state.ddps, *state.parameters.values())}
+    own |= set(map(id, _named_by_a_framework(function)))
+
+    def is_known(value: Any) -> bool:
+        if id(value) in own or type(value) in NUMBERS or isinstance(value, _HARMLESS):
+            return True
+        if isinstance(value, MethodType | BuiltinFunctionType):
+            return is_known(value.__self__)
+        if isinstance(value, partial):
+            return all(map(is_known, (value.func, *value.args, *value.keywords.values())))
+        if isinstance(value, FunctionType | type | ModuleType):
+            home = value.__name__ if isinstance(value, ModuleType) else value.__module__
+            data = vars(value).values() if isinstance(value, FunctionType) else ()
+            is_followed = snapshot.follows(value) and all(map(callable, data))
+            return is_followed or not is_the_scripts(home)
+        if isinstance(value, nn.Module):  # such as a teacher, whose weights the log lacks
+            return snapshot.follows(value) and next(value.parameters(), None) is None
+        if is_plain_object(value):
+            return snapshot.follows(value)
+        return is_record(value) or type(value).__module__.startswith("replayaudit.torch.")
+
+    for name, (binding, packed) in found.items():
+        is_own = id(binding.space.get(binding.key)) in own
+        if not (binding.is_in_a_module or is_own or all(map(is_known, packed.left_out))):
+            return f"the variable {name.partition(' ')[2]}"
+    for prefix, module in state.named_modules:
+        names = vars(module).keys() - OF_EVERY_MODULE if is_plain_object(module) else ()
+        for name, value in ((name, vars(module)[name]) for name in sorted(names)):
+            if not (is_variable(value) or all(map(is_known, Packed(value).left_out))):
+                return f"{prefix}{name}"
+    return ""
+
+
+def uncompared_write(
+    gradient: Gradient, changes: Callable[[], list[Change]], compared: list[Value]
+) -> str:
+    """Call it after the run, which it undoes. `changes` lists those since the run began."""
+    if gradient.leaves.gradients():
+        gradient.leaves.rewind()
+        return "the gradient of a tensor that is no weight of the audited model"
+    known = set(map(_identity, compared))
+    changed = [each for each in changes() if not each.in_place]
+    values = [each for change in changed for each in _values_in(change.value)]
+    unseen = {_identity(each) for each in values} - known
+    if any(_identity(each) not in known for each in gradient.snapshot.changed_tensors()):
+        return "a weight, or a large tensor, that it writes in place"
+    gradient.snapshot.restore()
+    # A container's older items are not this run's.
+    unseen -= {_identity(v) for each in changed if not each.key for v in _values_in(each.space)}
+    if unseen:
+        return "a value in a large, deep or unordered container"
+    if gradient.has_changed_hidden() or not gradient.can_be_undone():
+        return "a change in a weight, an optimizer, `extra` or a library's object"
+    return ""
+
+
+def _values_in(value: Any, depth: int = 0) -> Iterator[Any]:
+    """The numbers and tensors in it. Small arrays are compared, but cannot be told by identity."""
+    if isinstance(value, int | float | Tensor):  # DDP sets a flag of its own.
+        yield from [] if isinstance(value, bool | nn.Parameter | np.generic) else [value]
+    elif isinstance(value, np.ndarray):
+        yield from [value] * (value.nbytes > MAX_BYTES)
+    elif isinstance(value, dict | list | tuple | set | deque) and depth < 16:
+        for each in list(value.values() if isinstance(value, dict) else value):
+            yield from _values_in(each, depth + 1)
+
+
+def _identity(value: Any) -> object:
+    if not isinstance(value, Tensor):
+        return id(value)
+    part = local(value)
+    return ("memory", part.data_ptr()) if type(part) in (Tensor, nn.Parameter) else id(value)
+
+
+def _named_by_a_framework(function: Any) -> Iterator[Any]:
+    if isinstance(function, FunctionType | MethodType) and not is_the_scripts(function.__module__):
+        plain: Any = getattr(function, "__func__", function)
+        yield from (each.cell_contents for each in plain.__closure__ or ())
+        yield from plain.__globals__.values()
+        yield from getattr(getattr(function, "__self__", None), "__dict__", {}).values()

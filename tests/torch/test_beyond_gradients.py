@@ -1,0 +1,201 @@
+"""A step is cleared only if all that it left was compared, and is called wrong only if all that it
+read was logged."""
+
+import argparse
+import collections
+import statistics
+import time
+
+import pytest
+import torch
+from torch import nn
+
+from tests.torch.logged_jobs import findings, replay, spoil
+from tests.torch.small_jobs import DDP, mlp, run
+
+STEPS = 8
+ALL_MATCH = dict.fromkeys(range(1, STEPS + 1), "matches")
+LOGGED = {"replay_log": True, "replay_share": 0}
+
+
+def looked_back(root, job, *args, faults=(), **options):
+    ending = run(root, job, faults, *args)
+    assert (ending.error, ending.strikes >= len(faults)) == ("", True)
+    nobodys = [("nobody", *each[1:]) for each in faults]
+    return findings(replay(root, nobodys, *args, script=job, **options))
+
+
+class Leaving(nn.Module):
+    """No gradient depends on what it leaves."""
+
+    def __init__(self):
+        super().__init__()
+        self.layers, self.cache, self.last = mlp(), {}, None
+        self.register_buffer("counts", torch.zeros(4), persistent=False)
+
+    def forward(self, rows):
+        self.counts += rows.histc(4)
+        self.cache[len(self.cache)], self.last = rows.cos(), (rows.sinh(), "of a pair")
+        return self.layers(rows)
+
+
+def leaves_much(me, faults, length):
+    spoil(faults)
+    model = DDP(Leaving(), broadcast_buffers=False)
+    total, long, window, took = 0.0, [0.0] * length, collections.deque(maxlen=2), 0.0
+
+    def gradient(rows):
+        nonlocal total, took
+        began = time.perf_counter()
+        model(rows).square().mean().backward()
+        if not me.audit.replaying:
+            total += rows.tan().double().sum().item()
+        long.append(rows.atan().double().sum().item())
+        window.append(rows.asinh())
+        took = time.perf_counter() - began
+        return rows.sin()
+
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for rows in me.steps(model, optimizer, 10, **LOGGED):
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        model.module.counts.zero_()
+
+
+@pytest.mark.parametrize("length", [0, 5000], ids=["short list", "list too long to log"])
+def test_an_error_in_anything_that_a_step_leaves_keeps_it_from_matching(tmp_path, length):
+    tensors = {2: "histc", 3: "cos", 4: "sinh", 5: "sin", 6: "asinh"}
+    numbers = {8: "tan", 9: "atan"}
+    faults = [("h1", f"aten::{name}", step) for step, name in (tensors | numbers).items()]
+    found = looked_back(tmp_path, leaves_much, length, faults=faults, stretches=[(1, 0, 10)])
+    assert [step for step, each in found.items() if each == "matches"] == [1, 7, 10]
+    assert all((found[step] == "differs") == (not length) for step in tensors)
+    assert all(found[step].startswith("its replay differs, but") for step in numbers)
+
+
+def has_a_table(me, faults, made):
+    """Only a long batch uses the wrong value."""
+    model = DDP(mlp(), broadcast_buffers=False)
+
+    def make_table():
+        table = torch.arange(32.0).cos()
+        table[31] += bool(faults) and faults[0][0] == f"h{me.rank}"
+        model.module.register_buffer("table", table, persistent=False)
+
+    def gradient(rows, width):
+        (model(rows) * model.module.table)[:, :width].sum().backward()
+
+    if made == "in the set-up":
+        make_table()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        if made == "between steps":
+            make_table()
+        me.gradient(gradient, rows, 32 if step == 5 else 16)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("made", ["in the set-up", "between steps"])
+def test_a_wrong_table_that_no_step_made_is_not_taken_from_the_log(tmp_path, made):
+    assert not run(tmp_path, has_a_table, [("h1",)], made).error
+    found = findings(replay(tmp_path, [], made, script=has_a_table))
+    assert found.pop(5).startswith("its replay differs, but")
+    assert set(found.values()) == {"matches"}
+
+
+def reads_a_limit(me, _, kept_in, steps=STEPS):
+    """The limit matters only to one batch of rank 1's, so every control matches."""
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    schedule = torch.optim.lr_scheduler.ConstantLR(optimizer, 1)
+    limit, settings, options, tensor = 0, {"limit": [0]}, argparse.Namespace(), torch.zeros(())
+    read = {
+        "a variable": lambda: limit,
+        "a container": lambda: settings["limit"][0],
+        "a namespace": lambda: options.limit,
+        "a tensor": lambda: int(tensor),
+        "a scheduler": lambda: 6 + schedule.last_epoch,
+    }[kept_in]
+
+    def gradient(rows):
+        model(rows[: read()]).square().mean().backward()
+
+    for rows in me.steps(model, optimizer, steps, extra={"schedule": schedule}, **LOGGED):
+        done = schedule.last_epoch
+        limit = settings["limit"][0] = options.limit = 6 + done // 4
+        tensor.fill_(limit)
+        me.gradient(gradient, rows if (done, me.rank) == (5, 1) else rows[:6])
+        optimizer.step()
+        optimizer.zero_grad()
+        schedule.step()
+
+
+@pytest.mark.parametrize("kept_in", ["a variable", "a container", "a namespace", "a tensor"])
+def test_a_replay_begins_with_the_scripts_variables_of_its_step(tmp_path, kept_in):
+    assert looked_back(tmp_path, reads_a_limit, kept_in) == ALL_MATCH
+
+
+def test_a_variable_that_a_restarted_job_never_changes_has_that_jobs_value(tmp_path):
+    assert not run(tmp_path, reads_a_limit, (), "a variable", 4).error
+    found = looked_back(tmp_path, reads_a_limit, "a variable", stretches=[(2, 4, 8)])
+    assert found == dict.fromkeys(range(5, 9), "matches")
+
+
+def test_a_step_that_reads_a_librarys_object_is_not_called_wrong(tmp_path):
+    unlogged = {6: "its replay differs, but the log lacks the variable schedule"}
+    assert looked_back(tmp_path, reads_a_limit, "a scheduler") == ALL_MATCH | unlogged
+
+
+def writes_elsewhere(me, _):
+    model, probe = mlp(), nn.Linear(32, 1)
+    model.codes = nn.Parameter(torch.zeros(8), requires_grad=False)
+    model, large, seen = DDP(model), torch.zeros(1 << 19), set()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    library = collections.UserList([statistics.NormalDist()])
+
+    def gradient(rows, step):
+        (loss := model(rows).square().mean()).backward()
+        if step == 2:
+            probe(rows).sum().backward()
+        if step == 3:
+            large[0] += loss.detach()
+        if step == 4:
+            library.append(loss.item())
+        if step == 5:
+            seen.add(loss.item())
+        if step == 6:
+            optimizer.param_groups[0]["scale"] = 1 + step
+        if step == 7:
+            model.module.codes.data += 1
+
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        me.gradient(gradient, rows, step)
+        optimizer.step()
+        optimizer.zero_grad()
+        probe.zero_grad()
+
+
+def test_a_step_that_leaves_what_is_not_compared_is_not_cleared(tmp_path):
+    found = looked_back(tmp_path, writes_elsewhere)
+    assert [step for step, each in found.items() if each == "matches"] == [1, 8]
+    assert all(found[step].endswith("which is not compared") for step in range(2, 8))
+    assert len({found[step] for step in range(2, 8)}) == 4
+
+
+def has_two_rhythms(me, faults):
+    """Gradients that are carried over share a bucket with new ones."""
+    spoil(faults)
+    model = DDP(nn.Sequential(nn.Linear(32, 300), nn.GELU(), nn.Linear(300, 32)))
+    fast, slow = (torch.optim.SGD(model.module[at].parameters(), 0.1) for at in (0, 2))
+    for step, rows in enumerate(me.steps(model, [fast, slow], STEPS, **LOGGED)):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        for each in (fast, slow)[: 1 + step % 2]:
+            each.step()
+            each.zero_grad()
+
+
+def test_steps_match_under_ddp_although_only_some_gradients_are_carried_over(tmp_path):
+    found = looked_back(tmp_path, has_two_rhythms, faults=[("h1", "aten::gelu_backward", 6)])
+    assert found == ALL_MATCH | {6: "differs"}
