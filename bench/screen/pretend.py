@@ -14,6 +14,7 @@ import torch.distributed as dist
 
 from replayaudit.torch.estimate.job import stand_in_for_other_ranks
 from replayaudit.torch.screen import sum_checksums
+from replayaudit.torch.screen.exchange import Exchange
 
 _libraries: list[torch.library.Library] = []
 
@@ -54,3 +55,4 @@ def make_up_their_values(device: torch.device) -> None:
     # The sums are checked, but with one real rank they cannot add up.
     failed = sum_checksums.failed_blocks
     patch.object(sum_checksums, "failed_blocks", lambda *a, **k: failed(*a, **k).zero_()).start()
+    patch.object(Exchange, "has_inexact_sum", lambda _: False).start()

@@ -3,5 +3,6 @@
 1. fingerprint.py: hashes of tensors. streams.py knows where a GPU's checks are running.
 2. products/: checksums of matrix products.
 3. gpu.py: both of those in Triton.
-4. operator.py and parcel.py: what an operator reads and writes, and exact copies of its arguments.
+4. block_sums.py: checksums of sums over ranks. fused.py: an optimizer's kernel, run twice.
+5. operator.py and parcel.py: what an operator reads and writes, and exact copies of its arguments.
 """
