@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from functools import partial
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from torch import nn
 
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
+from tests.support import like_nccl
 from tests.torch.logged_jobs import findings, replay, spoil
 from tests.torch.small_jobs import DDP, NOW, run
 
@@ -26,10 +28,10 @@ def llama(me, parallel, faults=()):
         job.update()
 
 
-def pipelines(me, _, faults=()):
+def pipelines(me, _, faults=(), backend=None):
     """Two replicas of two stages under DDP, which talk through the default group."""
     spoil(faults)
-    groups = [dist.new_group([stage, stage + 2]) for stage in (0, 1)]
+    groups = [dist.new_group([stage, stage + 2], backend=backend) for stage in (0, 1)]
     layers = nn.Linear(32, 32), nn.SiLU(), nn.Linear(32, 32)
     stage = nn.Sequential(*layers[me.rank % 2 :])  # so the error is only in what it sends back
     model = DDP(stage, process_group=groups[me.rank % 2])
@@ -45,6 +47,37 @@ def pipelines(me, _, faults=()):
         dist.send(hidden.grad, me.rank - 1)
 
     me.train(model, last_gradient if me.rank % 2 else gradient, STEPS, replay_log=True)
+
+
+def batching_pipelines(me, _, faults=()):
+    """The same on a backend like NCCL, with messages in batches."""
+    like_nccl.replace_default_group(me.options["folder"].parent / "store")
+    send = like_nccl.LikeNccl.send
+
+    def only_in_a_batch(backend, *args):
+        assert backend._batch is not None, "NCCL may deadlock on a single message"
+        return send(backend, *args)
+
+    def batched(operator, tensor, peer):
+        for each in dist.batch_isend_irecv([dist.P2POp(operator, tensor, peer)]):
+            each.wait()
+
+    like_nccl.LikeNccl.send = only_in_a_batch
+    dist.send, dist.recv = partial(batched, dist.isend), partial(batched, dist.irecv)
+    pipelines(me, _, faults, backend="gloo")
+
+
+def split_pairs(me, *_):
+    """Two replicas, each of which sums its activations in a group from `split_group`."""
+    pair = dist.split_group(split_ranks=[[0, 1], [2, 3]])
+    groups = [dist.new_group([place, place + 2]) for place in (0, 1)]
+    model = DDP(nn.Linear(32, 32), process_group=groups[me.rank % 2])
+
+    def gradient(rows):
+        dist.all_reduce((out := model(rows)).data, group=pair)
+        out.square().mean().backward()
+
+    me.train(model, gradient, STEPS, replay_log=True)
 
 
 def replayed(root, script, parallel, ranks, hosts, faults=(("nobody", "aten::silu_backward", 1),)):
@@ -71,6 +104,14 @@ def test_a_team_matches_all_but_the_step_with_an_unseen_error(tmp_path, parallel
     found = findings(replayed(tmp_path, llama, parallel, ranks, ["s0", "s1"]))
     # With one replica there is no other to be the control.
     assert found == ALL_MATCH | {3: "differs" if ranks == 4 else "unrepeated"}
+
+
+@pytest.mark.parametrize(
+    "script", [pytest.param(batching_pipelines, marks=like_nccl.needed), split_pairs]
+)
+def test_a_team_has_real_groups_however_the_script_makes_and_uses_them(tmp_path, script):
+    assert not run(tmp_path, script, "", ranks=4).error
+    assert findings(replayed(tmp_path, script, "", 4, ["s0", "s1"])) == ALL_MATCH
 
 
 def test_an_error_that_reaches_only_a_partners_gradients_differs(faulty):

@@ -92,6 +92,7 @@ class Pose:
         """All members call it, once the script has its default group."""
         if len(self.team.ranks) > 1:
             self._whole_team = dist.new_group(self.team.ranks)
+            alone.batch_messages_on(self._whole_team)
 
     def _begin(self, rank: int) -> None:
         if rank != self.rank:  # The script has its own way to tell its processes apart.
@@ -136,7 +137,7 @@ class Pose:
                         each.data.view(-1, count).copy_(sent[0].clone().reshape(1, -1))
                     else:
                         each.data.zero_()
-        work = alone.finished_work(received)
+        work = alone.finished_work(received, on=received)
         return (args[0], work) if len(internals.schema_of(func).returns) > 1 else work
 
 
