@@ -122,7 +122,7 @@ func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certifica
 		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named, TakenAsGiven: l.TakenAsGiven,
 	}
 	if l.Grade != pb.Grade_clean {
-		c.LastPassedSample = l.LastPassedSample
+		c.LastPassedSample, c.Budget = l.LastPassedSample, l.Budget
 	}
 	switch l.Grade {
 	case pb.Grade_sampled:

@@ -102,6 +102,7 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
         return known, ""
     answer = _ask(service)
     machines = answer.get("machines", [])
+    world.lone_suspects = {each["host"] for each in machines if each.get("lone_suspect")}
     verdicts = [v for each in machines for v in each["verdicts"]]
     # With TLS, another run's hosts may be hostile, and can give their chips any serial.
     if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):

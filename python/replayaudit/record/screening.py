@@ -3,7 +3,7 @@
 import textwrap
 from collections.abc import Iterable
 
-from replayaudit.evidence_pb2 import Screening
+from replayaudit.evidence_pb2 import Budget, Screening
 
 #: The judge refuses a report that lists more, or longer ones.
 MAX_UNSEEN = 16
@@ -20,14 +20,29 @@ def mark_racy(screening: Screening) -> None:
 
 
 def weakest(items: Iterable[bytes]) -> bytes:
-    """Combines serialized `Screening`s. It can be the operation of an `all_reduce`."""
+    """Combines serialized `Screening`s. It can be the operation of an `all_reduce`.
+
+    The cost is that of the first.
+    """
     figures = [Screening.FromString(item) for item in items]
+    budgets = [each.budget for each in figures if each.HasField("budget")]
     return Screening(
         coverage=min(each.coverage for each in figures),
         arithmetic=min(each.arithmetic for each in figures),
         tolerance=max(each.tolerance for each in figures),
         unseen=_bounded({text for each in figures for text in each.unseen}),
+        budget=_weakest_budget(budgets) if budgets else None,
     ).SerializeToString()
+
+
+def _weakest_budget(budgets: list[Budget]) -> Budget:
+    return Budget(
+        share=min(each.share for each in budgets),
+        odds=min(each.odds for each in budgets),
+        cannot_name=any(each.cannot_name for each in budgets),
+        cost=budgets[0].cost,
+        limit=budgets[0].limit,
+    )
 
 
 def _bounded(unseen: set[str]) -> list[str]:

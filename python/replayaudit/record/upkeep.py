@@ -15,7 +15,7 @@ from replayaudit.record.files import files_in, is_there, write_file
 _NOTES = (
     *("key", "secret", "run.json", "convicted", "repairs", "repaired-after", "suspect-hosts"),
     *("repaired-suspects", "accused-links", "saves-in", "scheduled-as.json", "origin"),
-    *("origin.report", "inherited", "resumed-from"),
+    *("origin.report", "inherited", "resumed-from", "suspected-until"),
 )
 _FOLDERS = (
     *("attempts", "launches", "begun-from", "failed-saves", "misses", "withdrawn", "doubtful"),

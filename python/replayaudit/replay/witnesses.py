@@ -95,6 +95,7 @@ class WitnessPool(ABC):
         """Has a few hosts send a case to the service, and then deletes its saved claims."""
         world = self._world
         case.not_deterministic = world.lineage.not_deterministic
+        world.note_suspects(case.suspects)
         relays = world.roster.reporters.get(world.rank, RELAYS) < RELAYS
         stored = relays and world.spool.case_file(case)
         # The case stays open in the run's folder until enough copies are on disk for the judge.

@@ -20,6 +20,7 @@ dissents/           notes from withdrawn/ that the service has heard of, kept fo
 pruned/             a note of each clean copy that was pruned, as other runs need its proof
 refuted/            for those too, the checkpoints whose contents a verifier differs from
 suspect-hosts       the hosts that were a case's lone suspect, and have not been repaired since
+suspected-until     for each host that any case suspected, the last step that then has every check
 repaired-suspects   the suspicions that the service has said are repaired
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for

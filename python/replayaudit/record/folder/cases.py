@@ -92,6 +92,20 @@ class Cases(Attempts):
         with contextlib.suppress(OSError):
             write_checked(self.path / "suspect-hosts", joined(self.suspects() | {host}))
 
+    def suspects_at(self, step: int) -> set[str]:
+        """The lone suspects, and the hosts of which any other suspicion still counts."""
+        return self.suspects() | {host for host, last in self._suspected().items() if step <= last}
+
+    def note_suspects_until(self, steps: Mapping[str, int]) -> None:
+        """Takes, for each host, the last step for which its suspicion counts."""
+        with contextlib.suppress(OSError):
+            known = self._suspected()
+            known |= {host: max(step, known.get(host, 0)) for host, step in steps.items()}
+            write_checked(self.path / "suspected-until", json.dumps(known).encode())
+
+    def _suspected(self) -> dict[str, int]:
+        return dict(json.loads(read_checked(self.path / "suspected-until") or b"{}"))
+
     def note_repaired_suspects(self, suspicions: Mapping[str, str]) -> None:
         """Takes each repaired host, by suspicion. An old repair does not clear a new note."""
         path = self.path / "repaired-suspects"

@@ -22,7 +22,7 @@ class Outliers:
     """The bar is the same on every rank, and the records are each rank's own."""
 
     def __init__(self, world: World, share: float) -> None:
-        self._world, self._share, self._bar, self._steps = world, share, MIN_RATIO, 0
+        self._world, self.share, self._bar, self._steps = world, share, MIN_RATIO, 0
         self._records: dict[int, float] = {}
 
     def alarm(self, largest: Mapping[int, float]) -> bool:
@@ -41,7 +41,7 @@ class Outliers:
 
     def learn(self, largest: Mapping[int, float], false_alarm: bool) -> None:
         self._steps += 1
-        self._bar = max(MIN_RATIO, self._bar * 2 ** (false_alarm - self._share))
+        self._bar = max(MIN_RATIO, self._bar * 2 ** (false_alarm - self.share))
         for weight, value in largest.items():
             if 0 < value < math.inf:
                 self._records[weight] = max(value, self._records.get(weight, 0) * _DECAY)
