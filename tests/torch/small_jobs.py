@@ -101,8 +101,8 @@ class Ending:
     @property
     def recommended(self):
         """The step that `resume` gives with `--accept screened` and with `--accept best`, or 0."""
-        path = self._command("resume", accept="screened")
-        assert path == self._command("resume")
+        path, best = self._command("resume", accept="screened"), self._command("resume")
+        assert path == best, (path, best)
         found = re.search(r"step-(\d+)", path)
         return int(found[1]) if found else 0
 
@@ -116,7 +116,7 @@ class Ending:
         if verb == "resume":  # By default it refuses all that is unproved, whatever the job did.
             more = "--accept", accept, *more
         return subprocess.run(
-            [BINARY, verb, self.folder, *more], capture_output=True
+            [BINARY, verb, self.folder, *more], stdout=subprocess.PIPE
         ).stdout.decode()
 
 

@@ -67,7 +67,7 @@ def install(**options: Any) -> None:
     """Audits whichever supported framework this process trains with.
 
     Call it on every rank, before training begins. The framework may be imported before or after. It
-    also turns on PyTorch's deterministic algorithms, which replays need.
+    also turns on PyTorch's deterministic algorithms, unless REPLAYAUDIT_DETERMINISTIC is 0.
 
     Args:
         **options: Arguments for `FrameworkAudit`. By default `folder` is `replayaudit` in the
@@ -153,6 +153,19 @@ _OWN_SWITCHES = {
 def _make_repeatable() -> None:
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     os.environ.setdefault("NCCL_NVLS_ENABLE", "0")  # Switches that add need not repeat a sum.
+    torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
+    done = "CUBLAS_WORKSPACE_CONFIG and NCCL_NVLS_ENABLE are set, and bfloat16 reductions are off"
+    # At 0, the job keeps its fastest kernels. It is not the default, as the job can then be neither
+    # proved, looked back on nor repaired. Use it if determinism costs more than you will pay. Gain
+    # not measured. See journal/jobs-that-are-not-deterministic.md.
+    if switch("REPLAYAUDIT_DETERMINISTIC", True):
+        _make_deterministic()
+        done = f"deterministic algorithms are on, cuDNN's benchmark is off, {done}"
+    if os.environ.get("RANK", "0") == "0":
+        log.warning("replayaudit: replays need repeatable kernels, so %s", done)
+
+
+def _make_deterministic() -> None:
     for name, (value, *packages) in _OWN_SWITCHES.items():
         if os.environ.get(name) == "":
             del os.environ[name]
@@ -160,10 +173,3 @@ def _make_repeatable() -> None:
             os.environ.setdefault(name, value)
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
-    torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
-    if os.environ.get("RANK", "0") == "0":
-        log.warning(
-            "replayaudit: replays need repeatable kernels, so deterministic algorithms are on, "
-            "CUBLAS_WORKSPACE_CONFIG and NCCL_NVLS_ENABLE are set, and cuDNN's benchmark and "
-            "bfloat16 reductions are off"
-        )
