@@ -23,11 +23,6 @@ Only the chosen ones were built.
 The new results are in claims, so a proof of an older run with convolutions would have dissented, and withdrawn sound checkpoints.
 Step logs now record the form of their claims. A verifier leaves the new entries out for a log that does not.
 
-## Megatron-Core
-
-Expert parallelism needed only its refusal lifted. Its `allgather` dispatcher stays refused, and was not tried: ranks learn who exchanges activations from all-to-alls and single messages, and not from gathers.
-`overlap_param_gather` has an entry of its own.
-
 ## Not known
 
 Variable-length attention has only GPU kernels, so its rows are checked against their schemas and have never run. The declarations have met stand-ins, and not the real libraries.
