@@ -81,6 +81,7 @@ func Examine(ctx context.Context, c Config) []Finding {
 	if c.Folder != "" {
 		findings = append(findings, c.checkFolder(machineIDs()))
 		findings = append(findings, checkLocks(c.Folder, syscall.Flock)...)
+		findings = append(findings, checkLog(c.Folder)...)
 	}
 	if c.Library != "" && c.Library != version.Release {
 		findings = append(findings, found("versions", Warning, "the library is release %s, and this command %s; install both from one package", c.Library, version.Release))

@@ -1,6 +1,7 @@
 """Packs and writes one rank's replay log on a thread of its own, and prunes it.
 
-Training never waits for it. A log that falls behind, or has no room, gets a gap.
+Training never waits for it. A log that falls behind, or has no room, gets a gap. Steps that an open
+doubt needs are never pruned: newer ones go first.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import queue
 import shutil
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -18,12 +19,14 @@ from typing import BinaryIO
 
 import zstandard
 
+from replayaudit.evidence_pb2 import Stretch
 from replayaudit.torch.history import differences, log_files
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame, Volume, checksum
 
 KEPT_STEPS = 25_000
-#: The log's share of the space that would be free without it.
+#: The log's share of the space that would be free without it. Steps in doubt may take as much
+#: again.
 SHARE_OF_SPACE = 0.1
 #: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
 VOLUME_STEPS, VOLUME_SHARE = 64 * STRETCH_STEPS, 1 / 8
@@ -45,6 +48,23 @@ class Slice:
     parts: list[bytes] = field(default_factory=list)
 
 
+def _last_steps(volumes: list[Volume]) -> Iterator[tuple[Volume, int]]:
+    """Each file, and the last step that it may have."""
+    for at, each in enumerate(volumes):
+        same = (v for v in volumes[at:] if v.launch == each.launch)
+        later = (v.first_step - 1 for v in same if v.first_step > each.first_step)
+        yield each, next(later, each.first_step + VOLUME_STEPS)
+
+
+def _has_any(volume: Volume, last_step: int, steps: Sequence[Stretch]) -> bool:
+    return any(
+        volume.first_attempt <= each.attempt
+        and volume.first_step <= each.through
+        and last_step > each.after
+        for each in steps
+    )
+
+
 class LogWriter:
     """`spare_bytes` of the disk are left alone, for checkpoints. `ranks` share the rest."""
 
@@ -55,10 +75,12 @@ class LogWriter:
         self._heading, self._width = heading, width
         self._seed = log_files.seed_of(key, launch, rank, heading)
         self.spare_bytes = 0
+        #: Gives the steps that a look back may need. It is called only before a file is pruned.
+        self.in_doubt: Callable[[], Sequence[Stretch]] = tuple
         #: Why a step was last left out, or "".
         self.gap = ""
-        #: The oldest step that is left, and the thread's processor time.
-        self.oldest_step, self.cost_s = 0, 0.0
+        #: The oldest step that is left.
+        self.oldest_step = 0
         #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
         self._taken, self._done = (0, 0), (0, 0)
         self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
@@ -67,7 +89,7 @@ class LogWriter:
         self._packer = zstandard.ZstdCompressor(1)
         self._file: BinaryIO | None = None
         self._sizes: dict[Volume, int] | None = None
-        self._last_step = self._room_bytes = 0
+        self._last_step = self._room_bytes = self._most_bytes = 0
         self._needs_whole = False
         self._looked_s, self._synced_s = -SPACE_S, time.monotonic()
         self._thread = threading.Thread(target=self._run, name="replayaudit log", daemon=True)
@@ -80,9 +102,9 @@ class LogWriter:
         steps, size_bytes = (a - b for a, b in zip(self._taken, self._done, strict=True))
         return steps >= MIN_WAITING_STEPS and size_bytes > MAX_WAITING_BYTES
 
-    def pack(self, step: int, weights: Callable[[], Bytes], size_bytes: int, keep: bool) -> Slice:
-        """Call it as a step begins. Unless it may `keep` these weights, the next are whole."""
-        self._add(partial(self._pack, packed := Slice(step), weights, keep), 0, size_bytes)
+    def pack(self, step: int, weights: Callable[[], Bytes], size_bytes: int) -> Slice:
+        """Call it as a step begins."""
+        self._add(partial(self._pack, packed := Slice(step), weights), 0, size_bytes)
         return packed
 
     def write(self, packed: Slice, frame: Frame, details: Callable[[], bytes], size: int) -> None:
@@ -114,10 +136,9 @@ class LogWriter:
                 with contextlib.suppress(OSError):
                     self._end_volume()
             self._done = self._done[0] + item[1], self._done[1] + item[2]
-            self.cost_s = time.thread_time()
             del item  # It holds a copy of the weights.
 
-    def _pack(self, packed: Slice, weights: Callable[[], Bytes], keep: bool) -> None:
+    def _pack(self, packed: Slice, weights: Callable[[], Bytes]) -> None:
         (last, before), self._before = self._before or (Slice(-1), None), None
         is_due = packed.step % STRETCH_STEPS == 1 or self._needs_whole
         if is_due or last.step != packed.step - 1:
@@ -125,7 +146,7 @@ class LogWriter:
         now = weights()
         packed.parts, packed.checksum = differences.pack(now, before, self._width), checksum(now)
         packed.whole_step = packed.step if before is None else last.whole_step
-        self._before = (packed, now) if keep else None
+        self._before = packed, now
 
     def _write(self, packed: Slice, frame: Frame, details: Callable[[], bytes]) -> None:
         step, is_whole = packed.step, packed.whole_step == packed.step
@@ -175,23 +196,28 @@ class LogWriter:
         sizes = self._sizes
         if not self._file or time.monotonic() > self._looked_s + SPACE_S:
             log_files.rank_folder(self._log, self._rank).mkdir(parents=True, exist_ok=True)
-            room = self._room_in(
-                shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
-            )
-            self._room_bytes, self._looked_s = int(room / self._ranks), time.monotonic()
-        while sizes:
-            oldest, *later = itertools.islice(sizes, 2)
-            is_old = later and later[0].first_step <= step - KEPT_STEPS + 1
-            if not (is_old or sum(sizes.values()) + size_bytes > self._room_bytes):
-                break
-            oldest.path.unlink(missing_ok=True)
-            del sizes[oldest]
-        if size_bytes > self._room_bytes or (self._file and not sizes):
+            free_bytes = shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
+            self._room_bytes = int(self._room_in(free_bytes, SHARE_OF_SPACE) / self._ranks)
+            self._most_bytes = int(self._room_in(free_bytes, 2 * SHARE_OF_SPACE) / self._ranks)
+            self._looked_s = time.monotonic()
+        ends = dict(_last_steps(list(sizes)))
+        is_old = min(ends.values(), default=step) <= step - KEPT_STEPS
+        used_bytes, room_bytes = sum(sizes.values()) + size_bytes, self._room_bytes
+        if not (is_old or used_bytes > room_bytes):
+            return sizes
+        needed, newest = self.in_doubt(), next(reversed(sizes), None)
+        kept = {each for each, end in ends.items() if _has_any(each, end, needed)}
+        room_bytes = min(room_bytes + sum(sizes[each] for each in kept), self._most_bytes)
+        for each in (each for each in ends if each not in kept):
+            if used_bytes > room_bytes or ends[each] <= step - KEPT_STEPS:
+                each.path.unlink(missing_ok=True)
+                used_bytes -= sizes.pop(each)
+        if used_bytes > room_bytes or (self._file and newest not in sizes):
             raise OSError(f"{self._log} has too little free space")
         return sizes
 
-    def _room_in(self, free_bytes: int) -> float:
-        return min(SHARE_OF_SPACE * free_bytes, free_bytes - self.spare_bytes)
+    def _room_in(self, free_bytes: int, share: float) -> float:
+        return min(share * free_bytes, free_bytes - self.spare_bytes)
 
     def _earlier_files(self) -> dict[Volume, int]:
         """Those of earlier launches. It also answers for ranks that this one lacks."""

@@ -4,18 +4,23 @@ A rank's weights fall into *sections*, by the ranks that share them: all under o
 all under DDP, and all that it has alone. Most jobs have one section. Its *shard* of a section is
 those weights end to end, in the type that the step computes with. The replicas that have the same
 shard log one *slice* of it each.
+
+Where the step casts its weights, the log's cast is made on the host, by other code. A replay would
+otherwise repeat a chip's wrong cast, and match.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
 from replayaudit.digest import digest
 from replayaudit.torch import internals
+from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.internals import alone
 from replayaudit.torch.kernels.fingerprint import blank
 from replayaudit.torch.state.training import State
@@ -24,6 +29,8 @@ OWN_SUMS = (
     "looking back needs the replicas' gradients to be summed by DDP, FSDP2 or HSDP, or by Megatron"
 )
 _ALIGNMENT_BYTES = 8
+#: The types that the host can cast between, as NumPy has them. It lacks bfloat16.
+_ON_HOST = {torch.bfloat16: "<u2", torch.float16: "<f2", torch.float32: "<f4", torch.float64: "<f8"}
 
 
 class Place(NamedTuple):
@@ -47,6 +54,17 @@ class Weight(NamedTuple):
     stop: int
 
 
+class _Piece(NamedTuple):
+    """Those of a weight's elements that are in this rank's slices."""
+
+    weight: Weight
+    elements: slice
+    #: Its type before any cast, and its bytes in a copy and in the log.
+    dtype: torch.dtype
+    copied: slice
+    logged: slice
+
+
 class LoggedWeights:
     """Raises ValueError, with the reason, for a job whose weights no replayer could have.
 
@@ -57,7 +75,7 @@ class LoggedWeights:
         self.has_own_sums = bool(replicas)
         groups = [group for module in state.modules for group in internals.fsdp_groups(module)]
         sharded = {id(each.sharded_param): each for g in groups for each in g.fsdp_params}
-        self._device = state.device
+        self._device, self._parameters = state.device, list(state.parameters.values())
         #: `peers` share any weight with this rank, which is among them.
         place_of, self.peers = _places(state, groups, replicas)
         self.places = list(dict.fromkeys(place_of[id(w)] for w in state.parameters.values()))
@@ -77,6 +95,8 @@ class LoggedWeights:
                 raise ValueError(f"looking back does not yet support weights such as {name}")
             cast = parameter and weight.is_floating_point() and parameter.mp_policy.param_dtype
             dtype, section = cast or weight.dtype, self.places.index(place)
+            if dtype != weight.dtype and not {dtype, weight.dtype} <= _ON_HOST.keys():
+                raise ValueError(f"looking back does not support a cast of weights to {dtype}")
             with internals.unwatched():
                 stop = ends[section] + tensor().numel() * dtype.itemsize
             self.weights.append(Weight(tensor, dtype, section, ends[section], stop))
@@ -92,6 +112,7 @@ class LoggedWeights:
             start = self.slice_bytes
             self.slice_bytes += _aligned(-(-end // place.slices))
             self.columns.append(slice(start, self.slice_bytes))
+        self._pieces = list(self._cut_up())
         #: The most that any section has.
         self.shards = max((each.shards for each in self.places), default=1)
         self.slices = max((each.slices for each in self.places), default=1)
@@ -106,13 +127,30 @@ class LoggedWeights:
         """Whether a rank with those places has the same part of every weight as this one."""
         return same_shards(self.places, places)
 
+    def replicated_gradients(self) -> list[list[Tensor]]:
+        """By section: the gradients that other ranks have too, once they are summed."""
+        found: list[list[Tensor]] = [[] for _ in self.places]
+        for weight, own in zip(self.weights, self._parameters, strict=True):
+            if own.grad is not None and self.places[weight.section].slices > 1:
+                found[weight.section].append(own.grad)
+        return found
+
     def copy_slice(self) -> Tensor:
-        """This rank's slices as they are now, on the host. A GPU copies them in its own time."""
+        """This rank's slices as they are now, uncast, on the host. A GPU takes its own time."""
+        size_bytes = _aligned(self._pieces[-1].copied.stop) if self._pieces else 0
         with internals.unwatched(), torch.no_grad():
-            copy = blank([self.slice_bytes], torch.uint8, self._device)
-            for section, columns in enumerate(self.columns):
-                self._fill(copy[columns], section)
+            copy = blank([size_bytes], torch.uint8, self._device)
+            for piece in self._pieces:
+                values = piece.weight.tensor().reshape(-1)[piece.elements]
+                copy[piece.copied].view(piece.dtype).copy_(values)
             return copy.to("cpu", non_blocking=True)
+
+    def as_logged(self, copy: Bytes) -> Bytes:
+        """Casts what `copy_slice` gave, and lays it out. Any thread may call it."""
+        logged = np.zeros(self.slice_bytes, np.uint8)
+        for piece in self._pieces:
+            logged[piece.logged] = _cast(copy[piece.copied], piece.dtype, piece.weight.dtype)
+        return logged
 
     def load(self, shards: list[Tensor]) -> None:
         """Gives this rank's weights the values in these bytes, which are by section."""
@@ -120,18 +158,35 @@ class LoggedWeights:
             for tensor, dtype, section, start, stop in self.weights:
                 (own := tensor()).copy_(shards[section][start:stop].view(dtype).view(own.shape))
 
-    def _fill(self, copy: Tensor, wanted: int) -> None:
-        size, filled = len(copy), 0
-        first = self.places[wanted].slice * size
-        for tensor, dtype, section, start, stop in self.weights:
-            low, high = max(start, first) - first, min(stop, first + size) - first
-            if low < high and section == wanted:
-                if filled < low:
-                    copy[filled:low] = 0
-                place, filled = copy[low:high].view(dtype), high
-                skipped = (low + first - start) // dtype.itemsize
-                place.copy_(tensor().reshape(-1)[skipped : skipped + len(place)])
-        copy[filled:] = 0
+    def _cut_up(self) -> Iterator[_Piece]:
+        at = 0
+        for weight, own in zip(self.weights, self._parameters, strict=True):
+            columns, width, dtype = self.columns[weight.section], weight.dtype.itemsize, own.dtype
+            size = columns.stop - columns.start
+            first = self.places[weight.section].slice * size
+            low, high = max(weight.start, first), min(weight.stop, first + size)
+            if low < high:
+                elements = slice((low - weight.start) // width, (high - weight.start) // width)
+                copied = slice(at, at + (high - low) // width * dtype.itemsize)
+                logged = slice(columns.start + low - first, columns.start + high - first)
+                yield _Piece(weight, elements, dtype, copied, logged)
+                at = _aligned(copied.stop)
+
+
+def _cast(data: Bytes, source: torch.dtype, target: torch.dtype) -> Bytes:
+    """Rounds to the nearest, and ties to even, as PyTorch does. A NaN may get other bits."""
+    if source == target:
+        return data
+    values = data.view(_ON_HOST[source])
+    if source is torch.bfloat16:
+        values = (values.astype("<u4") << 16).view("<f4")
+    with np.errstate(all="ignore"):
+        if target.itemsize == 2:  # PyTorch too goes by way of float32.
+            values = values.astype("<f4", copy=False)
+        if target is torch.bfloat16:
+            bits = values.view("<u4")
+            values = (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
+        return values.astype(_ON_HOST[target]).view(np.uint8)
 
 
 def same_shards(places: list[Place], others: list[Place]) -> bool:

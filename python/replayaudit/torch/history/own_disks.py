@@ -25,7 +25,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
 from replayaudit.torch.history import log_files
-from replayaudit.torch.history.log_writer import CLOSING_S, SHARE_OF_SPACE, LogWriter, Slice
+from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter, Slice
 
 #: Where servers leave their addresses, in the run's folder or in a look back's.
 NOTES = "log-servers"
@@ -246,8 +246,8 @@ class OwnDiskWriter(LogWriter):
         super()._write(packed, frame, details)
         self._copier.wake()
 
-    def _room_in(self, free_bytes: int) -> float:
-        return SHARE_OF_SPACE * free_bytes  # Checkpoints are elsewhere.
+    def _room_in(self, free_bytes: int, share: float) -> float:
+        return share * free_bytes  # Checkpoints are elsewhere.
 
     def _earlier_files(self) -> dict[log_files.Volume, int]:
         """This host may have had any ranks then, so its present ones take those folders by turns.

@@ -11,13 +11,14 @@ import inspect
 import json
 import logging
 import os
+import shutil
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import torch
 from google.protobuf import json_format
@@ -25,7 +26,7 @@ from torch import Tensor
 from torch.amp.grad_scaler import GradScaler
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import LogState
+from replayaudit.evidence_pb2 import LogState, Stretch
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.replayer_pb2 import LoggedAttempt
@@ -33,11 +34,11 @@ from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript
-from replayaudit.torch.history import log_files
+from replayaudit.torch.history import log_choice, log_files, set_up
 from replayaudit.torch.history.differences import Bytes
-from replayaudit.torch.history.log_cost import Trial
+from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
-from replayaudit.torch.history.log_writer import LogWriter, Slice
+from replayaudit.torch.history.log_writer import SHARE_OF_SPACE, LogWriter, Slice
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
@@ -63,6 +64,8 @@ _LACKS_HOOKS = "a replay would leave out this job's hooks around the backward pa
 _TURNED_OFF = "the setting replay_log turns it off"
 #: The log leaves room for so many checkpoints.
 _SPARE_CHECKPOINTS = 3
+#: How long after its start a job may not yet have heard from the service what is in doubt.
+_UNHEARD_S = 600.0
 
 log = logging.getLogger("replayaudit")
 
@@ -71,7 +74,8 @@ log = logging.getLogger("replayaudit")
 class _Step:
     """One step's record, until its gradient has passed."""
 
-    weights: Slice
+    #: None in a launch's first step, which shows whether the log is worth its cost.
+    weights: Slice | None
     #: The fingerprints of the weights, and those of the `tensors` that the step was given.
     held: list[Fingerprint]
     given: list[Fingerprint] = field(default_factory=list)
@@ -118,7 +122,14 @@ class ReplayLog:
             self._folder = Path(given).absolute() / name
         self._writer: LogWriter | None = None
         self._discarded: LogWriter | None = None
-        self._launch = self._why_off = ""
+        self._launch = self._why_off = self._size = ""
+        #: Whether the next gradient is the launch's first, and will be recorded.
+        self._is_on_trial = False
+        #: What the run has chosen, as `log_choice.recall` gives it.
+        self._objection: str | None = None
+        #: How many ranks have had gaps.
+        self._ranks_with_gaps = 0
+        self._began_s, self._steps = time.monotonic(), 0
         self._has_begun = self._is_silent = bool(settings.verify)
         self._step: _Step | None = None
         #: The attempt and the reason that were last noted in the run's folder.
@@ -126,19 +137,18 @@ class ReplayLog:
 
     def begin(self, gradient: Gradient) -> None:
         """Call it before the step's first micro-batch is added."""
+        set_up.stop()
         if not self._has_begun:
             self._start()
         self._runner.transcribe = self._step = None
-        if not self._writer:
+        if not (self._writer or self._is_on_trial):
             return
-        self._trial.begin_step(self._writer.cost_s)
-        if self._writer.is_behind():
+        if self._writer and self._writer.is_behind():
             self._writer.gap = "it fell behind the job"
             return
         with self._logging():
-            state, copy = self._state, self._weights.copy_slice()
-            weights = partial(_on_host, copy, _device_mark(state.device))
-            packed = self._writer.pack(gradient.step, weights, len(copy), self._trial.may_keep)
+            state = self._state
+            packed = self._pack(self._writer, gradient.step) if self._writer else None
             own = [local(each) for each in state.parameters.values()]
             self._step = step = _Step(packed, list(self._held.peek(own)))
             step.details = {
@@ -169,26 +179,30 @@ class ReplayLog:
                 self._weights.has_own_sums,
             )
 
-    def end(self, gradient: Gradient, run: Run) -> None:
+    @property
+    def has_gaps(self) -> bool:
+        """For the gradient's tally, since a step can be replayed only if all ranks logged it."""
+        return bool(self._writer and self._writer.problem())
+
+    def end(self, gradient: Gradient, run: Run, ranks_with_gaps: int) -> None:
         """Call it with the run that training goes on with."""
-        self._tell()
-        if not self._writer:
-            return
-        step, self._step = self._step, None
-        if step and run.transcript:
-            self._write(self._writer, step, run.transcript, run)
-        if self._runner.forward_only:
-            self._turn_off(_NOT_DETERMINISTIC)
-        elif not self._trial.is_over:
-            costly = "" if self._settings.replay_log else self._trial.objection()
-            unfit = NO_FUNCTION * (self._trial.steps == 1 and not gradient.has_functions)
-            if self._weights.has_own_sums and self._trial.steps == 1 and run.transcript:
-                unfit = unfit or CHANGES_SUMS * (run.transcript.after_sums.result() is None)
-            shards = self._world.group.size // self._weights.slices
-            # Only now has the optimizer made its state.
+        step, self._step, self._ranks_with_gaps = self._step, None, ranks_with_gaps
+        if self._is_on_trial:
+            self._decide(gradient, step, run)
+        self._steps += 1
+        if (writer := self._writer) and self._steps <= 2:  # An optimizer makes its state late.
             own_bytes = sum(local(each).nbytes for each in self._state.tensors().values())
-            self._writer.spare_bytes = _SPARE_CHECKPOINTS * shards * own_bytes
-            self._turn_off(self._vote(unfit, costly))
+            shards = self._world.group.size // self._weights.slices
+            writer.spare_bytes = _SPARE_CHECKPOINTS * shards * own_bytes
+        if writer and step and run.transcript:
+            with self._logging():
+                step.weights = step.weights or self._pack(writer, gradient.step)
+                self._write(writer, step, run.transcript, run)
+        if writer and self._runner.forward_only:
+            writer.discard()
+            self._discarded, self._writer, self._runner.transcribe = writer, None, None
+            self._why_off, self._launch = _NOT_DETERMINISTIC, ""
+        self._tell()
 
     def close(self) -> None:
         """Waits for the last steps to be written, since a look back begins with them."""
@@ -198,13 +212,27 @@ class ReplayLog:
         self._writer, self._step, self._is_silent = None, None, True
 
     def _after_sums(self) -> AfterSums:
-        if self._weights.has_own_sums:
+        weights = self._weights
+        if weights.has_own_sums:
             return AfterOwnSums()
-        if self._weights.of_fsdp:  # Without shards, all that follows a sum has replicas.
-            return AfterScatters() if self._weights.shards > 1 else AfterSums()
-        return AfterBuckets(self._weights.slices, self._state.pending)
+        if weights.of_fsdp:  # Without shards, all that follows a sum has replicas.
+            after_sums = AfterScatters() if weights.shards > 1 else AfterSums()
+        else:
+            after_sums = AfterBuckets(weights.slices, self._state.pending)
+        after_sums.replicated = weights.replicated_gradients
+        return after_sums
+
+    def _pack(self, writer: LogWriter, step: int) -> Slice:
+        copy, reading = self._weights.copy_slice(), self._reader.mark()
+
+        def on_host() -> Bytes:
+            with reading(), internals.unwatched():
+                return self._weights.as_logged(copy.numpy())
+
+        return writer.pack(step, on_host, len(copy))
 
     def _write(self, writer: LogWriter, step: _Step, transcript: Transcript, run: Run) -> None:
+        assert step.weights
         step.details |= {"outcome": transcript.outcome, "checks all": run.recorder.checks_all}
         step.details["shed"] = int(run.recorder.shed)
         step.details |= {"given": len(step.tensors), "answers": [], "has sums": transcript.has_sums}
@@ -214,61 +242,123 @@ class ReplayLog:
         self._made = new | (made & left)
         step.details["began with"] = transcript.leftovers.beginnings()
         step.details["is rerun"] = transcript.is_rerun
+        step.details["for replicas"] = transcript.after_sums.for_replicas()
         step.details["partners"] = sorted(transcript.partners)
         for form, copies in transcript.answers + transcript.sums:
             step.details["answers"].append([form, len(step.tensors), len(copies)])
             step.tensors += copies
         tallied = transcript.term, run.sums["logged"], combine(step.held)
         frame = Frame(step.weights.step, 0, *tallied, 0, 0, 0, 0)
-        details = partial(_packed, step.details, step.tensors, _device_mark(self._state.device))
+        details = partial(_packed, step.details, step.tensors, self._reader.mark())
         writer.write(step.weights, frame, details, sum(each.nbytes for each in step.tensors))
-        self._trial.add(transcript.cost_s + transcript.after_sums.cost_s, transcript.read_bytes)
 
     def _start(self) -> None:
-        world, settings, unfit, costly = self._world, self._settings, "", ""
-        self._has_begun = True
-        if not settings.replay_log:
-            unfit = _TURNED_OFF
-        elif not self._runner.deterministic:
-            unfit = "this job is not deterministic"
-        elif self._setup.get(FRAMEWORK, FRAMEWORKS[0]) not in FRAMEWORKS:
-            unfit = OTHER_FRAMEWORK
-        elif not settings.reruns:
-            unfit = NO_FUNCTION
-        elif any(map(_gathers_weights_late, self._state.modules)):
-            unfit = "looking back does not support Megatron's overlap_param_gather"
-        elif self._runner.lacks_hooks:
-            unfit = _LACKS_HOOKS
-        else:
-            own_sums = self._setup.get(FRAMEWORK) == _MEGATRON
-            replicas = sorted(self._runner.pairing.peers) if own_sums else []
-            try:
-                self._weights = weights = LoggedWeights(self._state, replicas)
-                unfit = OWN_SUMS * (weights.peers != self._runner.pairing.peers)
-                self._trial = Trial(weights.slice_bytes, self._state.device.type != "cpu")
-                costly = "" if settings.replay_log else self._trial.objection()
-            except ValueError as error:
-                unfit = str(error)
-        self._why_off = self._vote(unfit, costly)
-        if not self._why_off:
-            drawn = world.side_channel.all_reduce(os.urandom(8) if world.rank == 0 else b"")
-            self._launch = f"{world.lineage.attempt}-{drawn.hex()}"
-            heading = log_files.heading_of(
-                chip=json_format.MessageToDict(world.chip),
-                places=weights.places,
-                layout=weights.layout,
-                has_own_sums=weights.has_own_sums,
-                setup=self._setup,
-                threads=torch.get_num_threads(),
-                local_ranks=os.environ.get("LOCAL_WORLD_SIZE", ""),
-            )
-            if settings.replay_log_disk:
-                where = self._folder, world, settings.listen_host
-                self._writer = OwnDiskWriter(*where, self._launch, heading, weights.width)
-            else:
-                who = world.key, self._launch, world.rank, world.group.size
-                self._writer = LogWriter(self._folder, *who, heading, weights.width)
+        """Finds out whether the job can be logged, and what the run has chosen before."""
+        world, settings = self._world, self._settings
+        self._has_begun, unfit, self._first_attempt = True, self._why_unfit(), world.lineage.attempt
+        first: list[Any] = []
+        if world.rank == 0:
+            is_open = settings.replay_log is None and not unfit
+            chosen = log_choice.recall(world.folder.path, self._shape()) if is_open else ""
+            first = [os.urandom(8).hex(), chosen]
+        unfit, _, (self._drawn, self._objection) = self._gather(unfit, [], first)
+        self._why_off = unfit or self._objection or ""
+        self._is_on_trial = not self._why_off
         self._tell()
+
+    def _why_unfit(self) -> str:
+        settings, runner, framework = self._settings, self._runner, self._setup.get(FRAMEWORK)
+        if settings.replay_log is False:
+            return _TURNED_OFF
+        if not runner.deterministic:
+            return "this job is not deterministic"
+        if framework and framework not in FRAMEWORKS:
+            return OTHER_FRAMEWORK
+        if not settings.reruns:
+            return NO_FUNCTION
+        if any(map(_gathers_weights_late, self._state.modules)):
+            return "looking back does not support Megatron's overlap_param_gather"
+        if runner.lacks_hooks:
+            return _LACKS_HOOKS
+        replicas = sorted(runner.pairing.peers) if framework == _MEGATRON else []
+        try:
+            self._weights = LoggedWeights(self._state, replicas)
+        except ValueError as error:
+            return str(error)
+        return OWN_SUMS * (self._weights.peers != runner.pairing.peers)
+
+    def _shape(self) -> str:
+        """A run chooses again only if this changes."""
+        sizes = self._world.group.size, self._weights.slice_bytes, self._state.device.type
+        return "{} ranks, {} bytes, {}".format(*sizes)
+
+    def _decide(self, gradient: Gradient, step: _Step | None, run: Run) -> None:
+        """Turns the log on or off, once the first gradient has shown the job's sizes."""
+        world, weights, transcript = self._world, self._weights, run.transcript
+        self._is_on_trial, unfit = False, NO_FUNCTION * (not gradient.has_functions)
+        if weights.has_own_sums and transcript and transcript.after_sums.result() is None:
+            unfit = unfit or CHANGES_SUMS
+        other_bytes = sum(each.nbytes for each in step.tensors) if step else 0
+        read_bytes = transcript.read_bytes if transcript else 0
+        read_bytes += sum(local(g).nbytes for each in weights.replicated_gradients() for g in each)
+        mine = weights.slice_bytes, weights.width, other_bytes, read_bytes, run.recorder.arithmetic
+        unfit, total, _ = self._gather(unfit, Sizes.of(*mine), [])
+        mean = Sizes(*(each / world.group.size for each in total))
+        forecast = Forecast.of(mean, world.group.size, self._state.device.type != "cpu")
+        if self._objection is None and not unfit:
+            self._objection = forecast.objection()
+            if world.rank == 0:
+                log_choice.remember(world.folder.path, self._shape(), self._objection)
+        self._why_off = unfit or self._objection or ""
+        if self._why_off:
+            self._runner.transcribe = None
+        else:
+            self._size = forecast.describe(self._room_bytes())
+            self._open()
+
+    def _open(self) -> None:
+        world, settings, weights = self._world, self._settings, self._weights
+        self._launch = f"{self._first_attempt}-{self._drawn}"
+        self._reader = _DeviceReader(self._state.device)
+        heading = log_files.heading_of(
+            chip=json_format.MessageToDict(world.chip),
+            places=weights.places,
+            layout=weights.layout,
+            has_own_sums=weights.has_own_sums,
+            setup=self._setup,
+            threads=torch.get_num_threads(),
+            local_ranks=os.environ.get("LOCAL_WORLD_SIZE", ""),
+            collectives=set_up.packed(),
+        )
+        if settings.replay_log_disk:
+            where = self._folder, world, settings.listen_host
+            self._writer = OwnDiskWriter(*where, self._launch, heading, weights.width)
+        else:
+            who = world.key, self._launch, world.rank, world.group.size
+            self._writer = LogWriter(self._folder, *who, heading, weights.width)
+        self._writer.in_doubt = self._in_doubt
+
+    def _room_bytes(self) -> float | None:
+        """What all ranks' logs may take. Only rank 0 looks, and takes other hosts for its like."""
+        world, folder = self._world, self._folder
+        with contextlib.suppress(OSError, StopIteration):
+            if world.rank == 0:
+                there = next(each for each in (folder, *folder.parents) if each.exists())
+                disks = world.roster.host_count / 2 if self._settings.replay_log_disk else 1
+                return SHARE_OF_SPACE * shutil.disk_usage(there).free * disks
+        return None
+
+    def _in_doubt(self) -> list[Stretch]:
+        """The steps that are still to be replayed, by the service. The writer's thread calls it."""
+        feedback, first = self._world.spool.feedback(), self._first_attempt
+        if feedback.attempt < first and time.monotonic() < self._began_s + _UNHEARD_S:
+            return [Stretch(attempt=first - 1, through=2**32 - 1), *feedback.to_replay]
+        return list(feedback.to_replay)
+
+    def _gather(self, unfit: str, terms: Sequence[float], first: list[Any]) -> list[Any]:
+        """Any rank's reason, the sums of the `terms`, and the one list that is not empty."""
+        mine = json.dumps([unfit, terms, first]).encode()
+        return list(json.loads(self._world.side_channel.all_reduce(mine, _merged)))
 
     def _add(
         self, step: _Step, gradient: Gradient, batch: Batch, added: MicroBatch, is_drawn: bool
@@ -293,47 +383,39 @@ class ReplayLog:
 
     @contextlib.contextmanager
     def _logging(self) -> Iterator[None]:
-        """Times the work within it. An error there, as for lack of memory, costs only a gap."""
-        began_s = time.thread_time()
+        """An error within it, as for lack of memory, costs only a gap."""
         try:
             yield
         except Exception as error:
             self._step = None
             if self._writer:
                 self._writer.gap = f"a step could not be copied: {error}"
-        self._trial.add(time.thread_time() - began_s)
-
-    def _vote(self, unfit: str, costly: str) -> str:
-        """Why the log must be off, or "". One slow chip cannot turn it off: that takes most."""
-        mine = json.dumps([unfit, costly, bool(costly)]).encode()
-        unfit, costly, votes = json.loads(self._world.side_channel.all_reduce(mine, _count))
-        return str(unfit or costly * (2 * votes > self._world.group.size))
-
-    def _turn_off(self, reason: str) -> None:
-        if reason and self._writer:
-            self._writer.discard()
-            self._discarded = self._writer
-            self._writer, self._why_off, self._launch = None, reason, ""
-            self._runner.transcribe = None
-            self._tell()
 
     def _tell(self) -> None:
         """Keeps up what the job's reports say of the log, and the note of each attempt."""
-        if self._is_silent or not self._has_begun:
+        if self._is_silent or self._is_on_trial or not self._has_begun:
             return
         world, writer = self._world, self._writer
         reason = self._why_off or (writer.problem() if writer else "")
+        if self._ranks_with_gaps and not reason:
+            reason = (
+                "another rank's part has gaps, or its copy is behind; that rank's output says why"
+            )
         reason = reason.encode(errors="replace")[:500].decode(errors="ignore")
         oldest = writer.oldest_step if writer else 0
-        world.spool.log_state = state = LogState(on=bool(writer), reason=reason, oldest_step=oldest)
+        state = LogState(on=bool(writer), reason=reason, oldest_step=oldest)
+        state.size, world.spool.log_state = self._size if writer else "", state
         if (world.lineage.attempt, reason) == self._noted:
             return
-        is_asked_for = self._settings.replay_log and world.rank == 0
-        if reason != self._noted[1] and (writer or is_asked_for):
-            what = f"{world.chip.name}'s replay log" if writer else "the replay log is off"
-            log.warning("replayaudit: %s: %s", what, reason)
+        is_news = reason != self._noted[1] or not self._noted[0]
+        if world.rank == 0 and writer and not self._noted[0]:
+            log.warning("replayaudit: the replay log is on, in %s: %s", self._folder, self._size)
+        if world.rank == 0 and is_news and not writer and reason != _TURNED_OFF:
+            log.warning("replayaudit: the replay log is off: %s", reason)
+        if is_news and writer and writer.problem():
+            log.warning("replayaudit: %s's replay log: %s", world.chip.name, reason)
         # Repairs may have begun several attempts since.
-        since = self._noted[0] or world.lineage.attempt
+        since = self._noted[0] or self._first_attempt - 1
         attempts = [each.attempt for each in world.lineage.ancestors if each.attempt > since]
         self._noted = world.lineage.attempt, reason
         if world.rank == 0:
@@ -381,28 +463,32 @@ def _scale(scaler: GradScaler, step: _Step) -> int | float:
     return float(scaler.get_scale()) if scale is None else step.keep([scale])
 
 
-def _count(items: list[bytes]) -> bytes:
-    unfit, costly, votes = zip(*map(json.loads, items), strict=True)
-    return json.dumps([max(unfit), max(costly), sum(votes)]).encode()
+def _merged(items: list[bytes]) -> bytes:
+    unfit, terms, firsts = zip(*map(json.loads, items), strict=True)
+    sums = list(map(sum, zip(*terms, strict=True)))
+    return json.dumps([max(unfit), sums, max(firsts, key=len)]).encode()
 
 
-def _device_mark(device: torch.device) -> Callable[[], Any]:
-    """Gives what another thread enters to read all that the device has been told to copy so far."""
-    if device.type != "cuda":
-        return contextlib.nullcontext
-    cuda: Any = torch.cuda
-    (event := cuda.Event(blocking=True)).record()
+class _DeviceReader:
+    """Lets the writer's thread read from a GPU, without holding up the job's stream."""
 
-    def reading() -> Any:
-        event.synchronize()
-        return cuda.stream(cuda.Stream(device))  # On the job's stream a copy would hold it up.
+    def __init__(self, device: torch.device) -> None:
+        self._device, self._cuda = device, cast(Any, torch.cuda)
+        # Streams come in turn from a small pool, so a new one in each step would soon be the job's.
+        self._stream = self._cuda.Stream(device) if device.type == "cuda" else None
 
-    return reading
+    def mark(self) -> Callable[[], Any]:
+        """Gives what that thread enters to read all that the device has been told to copy."""
+        if not self._stream:
+            return contextlib.nullcontext
+        (event := self._cuda.Event(blocking=True)).record()
 
+        def reading() -> Any:
+            self._cuda.set_device(self._device)  # Or a new thread would make a context on GPU 0.
+            event.synchronize()
+            return self._cuda.stream(self._stream)
 
-def _on_host(copy: Tensor, reading: Callable[[], Any]) -> Bytes:
-    with reading(), internals.unwatched():
-        return copy.numpy()
+        return reading
 
 
 def _packed(details: dict[str, Any], tensors: list[Tensor], reading: Callable[[], Any]) -> bytes:

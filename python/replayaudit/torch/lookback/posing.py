@@ -18,7 +18,7 @@ from google.protobuf import json_format
 from replayaudit.replayer_pb2 import ReplayOrder
 from replayaudit.torch import internals
 from replayaudit.torch.capture import collectives
-from replayaudit.torch.history import private_files
+from replayaudit.torch.history import private_files, set_up
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.internals import alone
 from replayaudit.torch.kernels.fingerprint import tensors_in
@@ -78,8 +78,10 @@ class Pose:
         alone.fake_groups(self.rank, order.ranks, set(team.ranks), team.store, backend, self._begin)
         if backend:
             dist.init_process_group("fake", "env://")
-        # No bytes would come to unpickle, so the script keeps the objects that it has.
-        dist.broadcast_object_list = lambda *_, **__: None  # noqa: TID251
+        collectives_of = functools.partial(_set_up_of, log)
+        conflicts = (set_up.conflict(each, collectives_of) for each in team.ranks)
+        team.problem = team.problem or max(conflicts)
+        set_up.answer(collectives_of(self.rank))
         self._kernels = torch.library.Library("c10d", "IMPL")
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns of every override.
             for func in collectives.OPERATORS:
@@ -139,6 +141,12 @@ class Pose:
                         each.data.zero_()
         work = alone.finished_work(received, on=received)
         return (args[0], work) if len(internals.schema_of(func).returns) > 1 else work
+
+
+def _set_up_of(log: AttemptLog | None, rank: int) -> str:
+    with contextlib.suppress(LogError):  # No step can be replayed then.
+        return str(log.heading(rank)["collectives"]) if log else ""
+    return ""
 
 
 def pose() -> Pose | None:

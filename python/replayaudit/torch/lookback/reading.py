@@ -203,6 +203,15 @@ class AttemptLog:
     def check_after_sums(self, rank: int, step: int) -> None:
         """A replay cannot repeat what a rank made of sums that the log lacks. The job must have."""
         details = self._details(rank, step)[0]
+        for section, (mine, place) in enumerate(
+            zip(details["for replicas"], self.places(rank), strict=False)
+        ):
+            peers = self.peers_of(rank)[1:] if place.slices > 1 else []
+            replica = next((r for r in peers if self.places(r)[section][:2] == place[:2]), rank)
+            if self._details(replica, step)[0]["for replicas"][section : section + 1] != [mine]:
+                raise LogError(
+                    f"ranks {rank} and {replica} had other gradients after their sum in step {step}"
+                )
         found = details["after sums"]
         if details["has sums"] or found == 0:
             return

@@ -27,6 +27,7 @@ from replayaudit.group.world import World
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.history import set_up
 from replayaudit.torch.history.replay_log import FRAMEWORKS, NO_FUNCTION, OTHER_FRAMEWORK
 from replayaudit.torch.lookback.posing import Pose, pose
 from replayaudit.torch.lookback.repeating import Repeater
@@ -143,6 +144,7 @@ class Replayer:
         return first_step
 
     def micro_batch(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        set_up.stop()
         self._repeater.add_example(function, (args, kwargs))
         return function(*args, **kwargs)
 

@@ -1,0 +1,120 @@
+"""Decides whether a run keeps a replay log. It goes by sizes alone, and decides once.
+
+A log costs by the bytes that it reads and packs, and a step by its arithmetic. A job for which the
+log is dear does better to repeat its doubtful steps after a naming, which is rare. No clock is
+read, so a busy machine cannot change the choice. See journal/when-the-log-is-on.md.
+"""
+
+import contextlib
+import json
+from pathlib import Path
+from typing import NamedTuple
+
+from replayaudit.record.files import write_file
+from replayaudit.torch.history.log_files import STRETCH_STEPS
+from replayaudit.torch.history.log_writer import KEPT_STEPS
+
+#: The log may add this share to a step. Beside a GPU, its thread may take this share of a core.
+MAX_COST, MAX_BUSY = 0.03, 0.25
+#: In a second: a GPU's operations and bytes read, the same for one core, and bytes copied from a
+#: GPU and packed.
+_GPU_FLOPS, _GPU_BYTES, _CORE_FLOPS, _CORE_BYTES = 791e12, 4.32e12, 50e9, 8e9
+_COPIED_BYTES, _PACKED_BYTES = 25e9, 250e6
+#: Python's part, in each step.
+_LEAST_S = 0.002
+#: By the bytes of a weight: the share of those that its change in a step packs to.
+_PACKS_TO = {2: 3 / 16, 4: 19 / 32}
+_TURN_ON = "REPLAYAUDIT_REPLAY_LOG=1 turns it on"
+
+
+class Sizes(NamedTuple):
+    """Those of one rank's step, or their mean over all ranks."""
+
+    #: Its slice of the weights, as it is logged and as it is once packed.
+    weights_bytes: float
+    packed_bytes: float
+    #: Its batches, buffers and the like.
+    other_bytes: float
+    #: What is fingerprinted for the log, which is mostly gradients.
+    read_bytes: float
+    #: The floating-point operations of its products.
+    arithmetic: float
+
+    @classmethod
+    def of(
+        cls, weights_bytes: int, width: int, other_bytes: int, read_bytes: int, arithmetic: int
+    ) -> "Sizes":
+        """`width` is the bytes of one weight."""
+        packed_bytes = weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS)
+        return cls(weights_bytes, packed_bytes, other_bytes, read_bytes, arithmetic)
+
+
+class Forecast(NamedTuple):
+    """What the log of a job would take."""
+
+    #: As shares of a step: the time that it adds, and that of its thread beside a GPU.
+    cost: float
+    busy: float
+    #: For all ranks together.
+    step_bytes: float
+    bytes_per_s: float
+
+    @classmethod
+    def of(cls, sizes: Sizes, ranks: int, on_gpu: bool) -> "Forecast":
+        logged_bytes = sizes.weights_bytes + sizes.other_bytes
+        packing_s = logged_bytes / _PACKED_BYTES
+        if on_gpu:
+            step_s, beside_s = sizes.arithmetic / _GPU_FLOPS, packing_s
+            cost_s = sizes.read_bytes / _GPU_BYTES + logged_bytes / _COPIED_BYTES
+        else:  # Such a job has no idle core.
+            step_s, beside_s = sizes.arithmetic / _CORE_FLOPS, 0.0
+            cost_s = sizes.read_bytes / _CORE_BYTES + packing_s
+        step_s = max(step_s, _LEAST_S)
+        step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes)
+        return cls((cost_s + _LEAST_S) / step_s, beside_s / step_s, step_bytes, step_bytes / step_s)
+
+    def objection(self) -> str:
+        """Why the log should be off, or ""."""
+        if self.cost > MAX_COST:
+            return f"by this job's sizes it would add over {MAX_COST:.0%} to a step; {_TURN_ON}"
+        if self.busy > MAX_BUSY:
+            return f"by this job's sizes it would take over {MAX_BUSY:.0%} of a core; {_TURN_ON}"
+        return ""
+
+    def describe(self, room_bytes: float | None = None) -> str:
+        """`room_bytes` is the space that all ranks' logs may take, if that is known."""
+        steps = KEPT_STEPS
+        if room_bytes is not None:
+            steps = max(0, min(steps, int(room_bytes / max(1, self.step_bytes))))
+        return (
+            f"by its sizes it takes {_amount(self.step_bytes)} a step, or "
+            f"{_amount(self.bytes_per_s)}/s, and reaches back {steps:,} steps in "
+            f"{_amount(steps * self.step_bytes)}"
+        )
+
+
+def recall(run_folder: Path, shape: str) -> str | None:
+    """The objection that was found, or "". None if the run has not chosen for this shape."""
+    with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
+        chosen = json.loads(_path(run_folder).read_bytes())
+        if chosen["shape"] == shape:
+            return str(chosen["objection"])
+    return None
+
+
+def remember(run_folder: Path, shape: str, objection: str) -> None:
+    with contextlib.suppress(OSError):  # The next start then chooses again.
+        (path := _path(run_folder)).parent.mkdir(exist_ok=True)
+        write_file(path, json.dumps({"shape": shape, "objection": objection}).encode())
+
+
+def _path(run_folder: Path) -> Path:
+    return run_folder / "logged" / "choice"
+
+
+def _amount(size_bytes: float) -> str:
+    for unit in "B", "kB", "MB", "GB", "TB":
+        if size_bytes < 999.5 or unit == "TB":
+            break
+        size_bytes /= 1000
+    return f"{size_bytes:.{int(size_bytes < 10)}f} {unit}"
