@@ -2,7 +2,7 @@
 
 It is one pickle that lists every chunk of every rank: millions of them in a large job. PyTorch has
 one rank collect and pickle them all, which takes minutes. But a pickle is a program for a stack
-machine, so here each rank writes the instructions that add its own chunks, into its own slot of the
+machine, so here each rank makes the instructions that add its own chunks, for its own slot of the
 file. Rank 0's slot begins with those that make the empty tables.
 
 The audit never unpickles this file. It only checks that the bytes are as they were written.
@@ -26,6 +26,8 @@ from torch.distributed.checkpoint.metadata import (
     TensorStorageMetadata,
 )
 
+from replayaudit.group.patterns import from_block
+from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.checkpoint import DamageError
 from replayaudit.torch.checkpoint.shards import Record, file_name
 from replayaudit.torch.internals import StorageInfo
@@ -91,15 +93,26 @@ def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[R
     return b"".join(code)
 
 
-def write(folder: Path, slots: Slots, rank: int, mine: bytes) -> None:
-    """Writes this rank's slot. All ranks call it at once."""
-    with open(os.open(folder / NAME, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-        if rank == 0:  # an older file may be there
-            file.truncate(slots.start(slots.ranks))
-        file.seek(slots.start(rank))
-        file.write(slots.fill(rank, mine))
-        file.flush()
-        os.fsync(file.fileno())
+def create(folder: Path, slots: Slots) -> None:
+    """Gives the file its size, in place of any older one's, before any other rank opens it.
+
+    On shared storage, hosts that make a file together can fail, or remember different sizes.
+    """
+    with open(folder / NAME, "wb") as file:
+        file.truncate(slots.start(slots.ranks))
+
+
+def write(folder: Path, slots: Slots, channel: SideChannel, mine: bytes) -> None:
+    """Writes every rank's slot. All ranks call it, and then wait for each other.
+
+    A file system lets the writers of one file in by turns, so one rank writes for each block.
+    """
+    if block := b"".join(from_block(channel, slots.fill(channel.rank, mine))):
+        with open(folder / NAME, "r+b") as file:
+            file.seek(slots.start(channel.rank))
+            file.write(block)
+            file.flush()
+            os.fsync(file.fileno())
 
 
 def check(folder: Path, slots: Slots, rank: int, length: int, digest: str) -> bytes:

@@ -281,8 +281,12 @@ def _write(
     manifest = checkpoint.manifest_text(
         world.lineage, ranks=slots.ranks, slots=slots[1:], **whose, **facts
     )
+    if rank == 0:
+        with _warn_if_unwritable(path, errors):
+            metadata.create(path, slots)
+    world.side_channel.barrier()
     with _warn_if_unwritable(path, errors):
-        metadata.write(path, slots, rank, entries)
+        metadata.write(path, slots, world.side_channel, entries)
         if rank == 0:
             (path / checkpoint.DAMAGED).unlink(missing_ok=True)
             write_file(path / checkpoint.MANIFEST, manifest)
