@@ -1,0 +1,29 @@
+"""A small case of bench/scale."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+BENCHMARK = Path(__file__).parents[2] / "bench/scale"
+
+
+def output_of(script, *arguments):
+    command = sys.executable, BENCHMARK / script, *arguments
+    done = subprocess.run(command, capture_output=True, text=True, timeout=900)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_a_job_with_inner_ranks_names_its_chip_restarts_and_accounts_for_its_time(tmp_path):
+    output_of("ranks.py", "--ranks=12", "--per-host=3", "--checkpoint-every=5", f"--out={tmp_path}")
+    rows = list(map(json.loads, output_of("table.py", tmp_path / "record").splitlines()))
+    plain, audited, restart = (row for row in rows if "phase" not in row)
+    assert (audited["named"], audited["steps_to_verdict"]) == (["h2/cpu0"], 0)
+    assert restart["from_step"] in (10, 12)  # If a sample finds the fault, 12 is withdrawn.
+    assert (restart["to_step"], restart["weights"]) == (15, plain["weights"])
+
+    phases = {row["phase"]: row for row in rows if row["job"] == "audited" and "phase" in row}
+    assert phases.keys() >= {"start", "first step", "step", "checkpoint", "fault"}
+    assert phases["step"]["tallies_s"]["count"] >= 12 * len(phases["step"]["each_s"])
+    assert phases["step"]["first_90_percent"]["seconds"]["computing"] > 0
