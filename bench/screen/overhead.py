@@ -5,8 +5,12 @@ share. One is deterministic, as the audit asks, and the other is the user's unch
 
 A sample is timed, and charged to every step at its true rate. So is a checkpoint, which the
 deterministic job saves with PyTorch's `async_save`. A start is all that the first steps cost more.
+
+The row "all" has every check, as a run's first 1,000 steps do. The audit then chooses a plan by its
+own clocks. Each kind of step in that plan is timed, and the row "budget" mixes them in its shares.
 """
 
+import sys
 from itertools import product
 from pathlib import Path
 from statistics import mean
@@ -15,17 +19,18 @@ import rank
 import turns
 from job import arguments, record
 
-from replayaudit.torch.replay.gradients import DEFAULT_SHARE
-from replayaudit.torch.settings import TorchSettings
-
-STEPS_OF_A_RUN = 200
-CHECKPOINT_EVERY = TorchSettings(run="bench", folder=".", spool=".").checkpoint_every
+#: The last two are the audit's defaults. A rank imports this file, and may have an older library.
+STEPS_OF_A_RUN, CHECKPOINT_EVERY, TIMED_PERCENT = 200, 200, 2
+#: In % added. A sample, a save and a start are in unaudited steps.
+COLUMNS = "time", "best round", "worst", "over unchanged", "with a start", "memory", "in a sample"
 
 
 def time_steps(options, parallel, mode):
     """For each kind of job, its steps by phase. Also the audited job's time by part."""
     kinds = ["unchanged", "deterministic", "audited", *options.old]
     steps, parts = {kind: {} for kind in kinds}, {}
+    rare = () if options.pretend else ("sample", "save")
+    options.review = options.warm + options.rounds + 2 * len(rare)
     with turns.jobs(options, parallel, mode, kinds) as started:
         jobs = dict(zip(kinds, started, strict=True))
 
@@ -41,9 +46,13 @@ def time_steps(options, parallel, mode):
             run("start", "start")
         for _ in range(options.rounds):
             run("usual")
-        for phase in () if options.pretend else ("sample", "save"):
+        for phase in rare:
             run(phase, phase, kinds[1:])
             run(phase, "", kinds[1:])  # It has the update's part of a sample, or a save's writing.
+        percent, _, sheds_hashes = [*steps["audited"].values()][-1][-1].plan
+        phases = list(rank.LOTS) if percent < 100 else ["checksums"] * sheds_hashes
+        for phase in phases * options.rounds:
+            run(phase, phase, kinds[1:3])
         if options.account:
             parts = jobs["audited"].step("account").parts
     return steps, parts
@@ -57,56 +66,71 @@ def peak_of(steps):
     return max(step.peak_bytes for step in steps)
 
 
-def costs(own, deterministic, unchanged):
-    """Each is a job's steps by phase."""
-    usual_s = mean(step.wall_s for step in deterministic["usual"])
-    ratio = seconds(own["usual"]) / seconds(deterministic["usual"])
+class Costs:
+    """Those of one audited job. Each argument is a job's steps by phase."""
 
-    def beyond_usual(phase):
-        """In unaudited steps. The baseline's turns show how fast the machine was just then."""
-        extra_s = seconds(own[phase]) - seconds(deterministic[phase])
-        if phase == "sample":
-            return extra_s * len(own[phase]) / seconds(deterministic[phase]) - 2 * (ratio - 1)
-        return extra_s / usual_s - len(own[phase]) * (ratio - 1)
+    def __init__(self, own, deterministic, unchanged):
+        self._own, self._base = own, deterministic
+        self._usual = seconds(own["usual"]) / seconds(deterministic["usual"]) - 1
+        self._deterministic = seconds(deterministic["usual"]) / seconds(unchanged["usual"])
+        self.start, self.sample = self._beyond_usual("start"), self._beyond_usual("sample")
+        self.save = max(0, self._beyond_usual("save"))
+        assert "sample" not in own or own["sample"][0].replayed
 
-    def added(base, rare):
-        pairs = zip(own["usual"], base["usual"], strict=True)
-        each = [(a.wall_s + rare * usual_s) / b.wall_s - 1 for a, b in pairs]
-        return mean(each), f"{mean(each):+.1%} ({min(each):+.1%} to {max(each):+.1%})"
+    def row(self, percent, sample_period, sheds_hashes):
+        """The figures of `COLUMNS` under that plan."""
+        own, shares = self._own, {"usual": 1.0}
+        if sheds_hashes or percent < 100:
+            timed = TIMED_PERCENT / 100
+            shares = {"usual": timed, "checksums": percent / 100 - timed}
+            shares["no checksums"] = 1 - percent / 100
+        rounds = [
+            [share * (a.wall_s / b.wall_s - 1) for a, b in self._pairs(phase)]
+            for phase, share in shares.items()
+            if share
+        ]
+        rare = self.sample / sample_period + self.save / CHECKPOINT_EVERY
+        added = [sum(each) + rare for each in zip(*rounds, strict=True)]
+        with_start = mean(added) + self.start / STEPS_OF_A_RUN
+        over_unchanged = [(1 + x) * self._deterministic - 1 for x in (mean(added), with_start)]
+        peaks = (peak_of(own[each]) for each in ("usual", "sample") if each in own)
+        memory = [each / peak_of(self._base["usual"]) - 1 for each in peaks]
+        figures = mean(added), min(added), max(added), *over_unchanged, *memory
+        return dict(zip(COLUMNS, (round(100 * each, 1) for each in figures), strict=False))
 
-    rare, peak, found = 0.0, peak_of(deterministic["usual"]), {}
-    start = beyond_usual("start")
-    if "sample" in own:
-        assert own["sample"][0].replayed
-        sample, save = beyond_usual("sample"), max(0, beyond_usual("save"))
-        rare = sample * DEFAULT_SHARE + save / CHECKPOINT_EVERY
-        found["steps for a sample, a save"] = f"{sample:.1f}, {save:.1f}"
-    found["steps for a start"] = f"{start:.1f}"
-    found["peak memory"] = f"{peak_of(own['usual']) / peak - 1:+.1%}"
-    if "sample" in own:
-        found["in a sampled step"] = f"{peak_of(own['sample']) / peak - 1:+.1%}"
-    if outliers := sum(step.replayed for step in own["usual"]):
-        found["timed steps with an outlier's sample"] = outliers
-    return found | {
-        "time added": added(deterministic, rare)[1],
-        "over the unchanged job": added(unchanged, rare)[1],
-        "with a start too": f"{added(unchanged, rare + start / STEPS_OF_A_RUN)[0]:+.1%}",
-    }
+    def _pairs(self, phase):
+        return zip(self._own[phase], self._base[phase], strict=True)
+
+    def _beyond_usual(self, phase):
+        """What its steps cost more than usual ones, in unaudited steps."""
+        if phase not in self._own:
+            return 0.0
+        own, base = self._own[phase], self._base[phase]
+        # The baseline's turns show how fast the machine was just then, unless it too did more.
+        step_s = mean(each.wall_s for each in self._base[phase if phase == "sample" else "usual"])
+        return (seconds(own) - seconds(base)) / step_s - len(own) * self._usual
 
 
 def measure(options, parallel, mode):
     steps, parts = time_steps(options, parallel, mode)
     unchanged, deterministic = steps.pop("unchanged"), steps.pop("deterministic")
-    base_s, bases = mean(step.wall_s for step in deterministic["usual"]), deterministic["usual"]
-    tokens = options.rows * options.length * options.micro_batches
-    gflops = 6 * tokens * bases[0].parameters / base_s / 1e9
-    baseline = f"{base_s:.2f} s, {gflops:.0f} GFLOP/s a rank, {peak_of(bases) / 1e9:.1f} GB"
-    print(f"  deterministic: {baseline}")
+    base_s = mean(step.wall_s for step in deterministic["usual"])
+    baseline = f"{base_s:.2f} s, {peak_of(deterministic['usual']) / 1e9:.1f} GB"
+    ranks = f", 1 of {options.pretend}" * bool(options.pretend)
+    print(f"{options.model} {parallel} {mode} {options.width}{ranks}: {baseline}")
     for part in sorted(parts, key=parts.get, reverse=True):
         print(f"  {parts[part]:7.3f} s {parts[part] / base_s:6.1%} {part}")
-    results = {Path(k).name: costs(own, deterministic, unchanged) for k, own in steps.items()}
-    for name, found in results.items():
-        print(f"  {name}:", "; ".join(f"{what} {value}" for what, value in found.items()))
+    results = {}
+    for kind, own in steps.items():
+        costs, last = Costs(own, deterministic, unchanged), [*own.values()][-1][-1]
+        notes = f"sample {costs.sample:.1f} save {costs.save:.1f} start {costs.start:.1f}"
+        notes += " log" * last.logs + " OUTLIER" * any(step.replayed for step in own["usual"])
+        rows = {"all" if kind == "audited" else Path(kind).name: (rank.EVERY_CHECK, notes)}
+        if kind == "audited":
+            rows["budget"] = last.plan, "checksums {}%, sample 1/{}".format(*last.plan)
+        for name, (plan, note) in rows.items():
+            results[name] = (row := costs.row(*plan)) | {"notes": note}
+            print(f" {name:6}", *(f"{each:4}" for each in row.values()), note, flush=True)
     record(options, job=f"{parallel}, {mode}", baseline=baseline, parts=parts, **results)
 
 
@@ -127,6 +151,6 @@ def parser_of_options():
 
 if __name__ == "__main__":
     options = parser_of_options().parse_args()
+    print("% added:", ", ".join(COLUMNS), file=sys.stderr)
     for parallel, mode in product(options.parallel, options.modes):
-        print(f"{parallel}, {mode}, width {options.width}, {options.threads} cores a rank")
         measure(options, parallel, mode)

@@ -60,7 +60,7 @@ if __name__ == "__main__":
     rank.add_arguments(parser)
     parser.add_argument("--rounds", type=int, default=60)
     parser.add_argument("--old", nargs="*", default=[], help="built checkouts, to take turns too")
-    parser.set_defaults(threads=1, pin=False)
+    parser.set_defaults(threads=1, pin=False, review=0, fill=False)
     options = parser.parse_args()
     for mode in options.modes:
         measure(options, mode)

@@ -3,6 +3,7 @@
 It must also run with the library of the commit that is compared with, so it imports late.
 """
 
+import argparse
 import os
 import re
 import time
@@ -20,6 +21,10 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
+#: The lots that a step is given for these orders. Any other has every check, and is timed.
+LOTS = {"checksums": 2, "no checksums": 99}
+EVERY_CHECK = 100, 100, False
+
 
 class Step(NamedTuple):
     wall_s: float
@@ -27,6 +32,10 @@ class Step(NamedTuple):
     peak_bytes: int
     replayed: bool  #: work was done for another chip
     parameters: int
+    #: The budget's choice: the steps in 100 with checksums, the steps between samples, and whether
+    #: it sheds hashes.
+    plan: tuple[int, int, bool]
+    logs: bool  #: whether the replay log is on
     parts: dict[str, float]  #: seconds, as a mean over the ranks
 
 
@@ -36,14 +45,15 @@ def add_arguments(parser):
     parser.add_argument("--pretend", type=int, default=0, help="time one rank of so many")
     parser.add_argument(
         "--fill",
-        action="store_true",
+        action=argparse.BooleanOptionalAction,
+        default=True,
         help="deterministic jobs fill new memory, as PyTorch has them do unless they are tuned",
     )
 
 
-def train(options, parallel, mode, folder, kind, rank, pipe):
-    """The first step makes the audit too. An order may ask for a "sample" or a "save" in a step, or
-    for an "account" of its time."""
+def train(options, parallel, mode, folder, kind, rank, pipe, frozen_s):
+    """The first step makes the audit too. An order may ask for a "sample" or a "save" in a step,
+    for an "account" of its time, or for one of `LOTS`."""
     os.setpgrp()  # with its agents and the service
     if options.pin:
         cores = sorted(os.sched_getaffinity(0))
@@ -66,6 +76,7 @@ def train(options, parallel, mode, folder, kind, rank, pipe):
     steps, gradient, labels = iter(range(10**9)), job.gradient, set()
     if audited and not options.pretend:
         _only_on_order(lambda: order)
+    has_budget = audited and options.review and _hurry_budget(options, lambda: order, frozen_s)
     parameters = sum(weight.numel() for weight in job.model.parameters())
     pipe.send("ready")
     while True:
@@ -89,7 +100,11 @@ def train(options, parallel, mode, folder, kind, rank, pipe):
                 dcp.async_save(state, checkpoint_id=folder / str(done), process_group=writers)
             spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
-        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, parts))
+        plan, logs = EVERY_CHECK, any(folder.glob("run/replay-log/*/*"))
+        if has_budget:
+            chosen = audit._stepper.gradient.spending._reviewed
+            plan = chosen.percent, chosen.sample_period, bool(chosen.hashes)
+        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, plan, logs, parts))
 
 
 def shard(dtype, model):
@@ -107,6 +122,20 @@ def _only_on_order(order):
 
     Manager.checkpoint_is_due = lambda *_: order() == "save"
     GradientAudit.is_due = lambda self, _: self._owed or order() == "sample"
+
+
+def _hurry_budget(options, order, frozen_s):
+    """Has it choose in step `options.review`, and not after 1,000. Returns whether there is one."""
+    try:
+        from replayaudit.torch import clocks
+        from replayaudit.torch.screen import budget, spending
+    except ImportError:
+        return False
+    budget.FULL_STEPS = spending.REVIEW_STEPS = options.review
+    spending.WARM_UP_STEPS, spending.ENOUGH = options.warm, 1
+    budget.lot_of = lambda *_: LOTS.get(order(), 0)
+    clocks.wall_s = lambda: time.perf_counter() - frozen_s.value
+    return True
 
 
 def _account(job):

@@ -44,6 +44,8 @@ def take_turns(jobs, *order):
         job.go(*order)
     while unfinished:
         job, start_s = unfinished.pop(0), time.perf_counter()
+        if isinstance(job, Running):
+            job.frozen_s.value = start_s - job.ran_s - spent_s[job]
         send(job, signal.SIGCONT)
         if not all(pipe.poll(start_s + TURN_S - time.perf_counter()) for pipe in job.pipes):
             unfinished.append(job)
@@ -57,13 +59,18 @@ def take_turns(jobs, *order):
 
 
 def steps_by_turns(jobs, order=""):
-    times_s = zip(jobs, take_turns(jobs, order), strict=True)
-    return [job.answer()._replace(wall_s=wall_s) for job, wall_s in times_s]
+    steps = []
+    for job, wall_s in zip(jobs, take_turns(jobs, order), strict=True):
+        job.ran_s += wall_s
+        steps.append(job.answer()._replace(wall_s=wall_s))
+    return steps
 
 
 class Running:
     def __init__(self):
-        self.ranks, self.pipes = [], []
+        self.ranks, self.pipes, self.ran_s = [], [], 0.0
+        #: How far the job's own clock is behind. That stands still between its turns.
+        self.frozen_s = multiprocessing.RawValue("d")
 
     def go(self, order=""):
         """`rank.train` says what orders there are."""
@@ -100,7 +107,7 @@ def _start(stack, options, parallel, mode, kind):
     spawn.set_executable(python or sys.executable)
     for rank in range(1 if options.pretend else 2):
         mine, theirs = spawn.Pipe()
-        args = options, parallel, mode, folder, kind, rank, theirs
+        args = options, parallel, mode, folder, kind, rank, theirs, running.frozen_s
         process = spawn.Process(target=train, args=args)
         with patch("sys.path", path):
             process.start()
