@@ -17,6 +17,7 @@ nav:
       - examples/README.md
   - Operate:
       - docs/operations.md
+      - docs/recovery.md
       - docs/runbook.md
       - docs/security.md
   - Reference:

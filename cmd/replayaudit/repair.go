@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -17,14 +18,18 @@ func init() {
 		Long: `Record that a host or a chip was repaired, so that it may train and witness in new runs. That
 includes a lone suspect that was tested and found healthy. This adds
 an entry to the ledger and erases nothing. With TLS it takes an operator's credential.
+If 'replayaudit test-host' has tested the host since it was accused, the last outcome is added to the note.
 
 Exit codes:
   0  the repair is recorded
-  1  the machine is neither named nor a lone suspect, so nothing was recorded`,
+  1  nothing was recorded: the machine is neither named nor a lone suspect, or it failed its last test`,
 		Example: `  replayaudit repair h2 --note "replaced GPU 1, ticket 4411"`,
 		Args:    cobra.ExactArgs(1),
 	}
 	note := repair.Flags().String("note", "", "what was done")
+	// Clears a host whose failed test you can explain. Off, as it is most likely still faulty. Give it if the host was
+	// mended since and cannot be tested again. Gain not measured. See journal/replays-of-drawn-steps.md.
+	despiteTest := repair.Flags().Bool("despite-test", false, "record it although the host failed its last test-host")
 	cobra.CheckErr(repair.MarkFlagRequired("note"))
 	addQuery(repair, func(ctx context.Context, q *query, args []string) error {
 		record, err := ask(ctx, q, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: args[0]})
@@ -45,6 +50,11 @@ Exit codes:
 		standing := len(request.Verdicts) + len(request.Suspicions)
 		switch {
 		case standing > 0:
+			if test := q.lastHostTest(ctx, args[0], record); test != nil && !test.Passed && !*despiteTest {
+				return exitError{exitFinding, fmt.Errorf("nothing was recorded. %s Test it again, or give --despite-test", test)}
+			} else if test != nil && *note != "" && len(*note) < 600 { // A note may have 1,024 bytes.
+				request.Note += fmt.Sprintf(" (%.400s)", test)
+			}
 			record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request)
 		case record.Alike != "":
 			err = errors.New(record.Reason)

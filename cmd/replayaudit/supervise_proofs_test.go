@@ -15,13 +15,14 @@ import (
 // failingVerifier says what it was asked to prove, and where. As a job it ends well.
 const failingVerifier = `[ -z "$REPLAYAUDIT_VERIFY" ] || { echo "asked for ${REPLAYAUDIT_VERIFY##*/} on $REPLAYAUDIT_HOSTS." >&2; exit 1; }`
 
-// proofsAskedFor runs a supervisor that must end by calling a person.
+// proofsAskedFor runs a supervisor that must end by calling a person. It stops at any order to begin again.
 func (c *cluster) proofsAskedFor(flags string) (asked []string) {
 	s := c.supervised(flags, failingVerifier)
 	if _ = s.Run(); s.ProcessState.ExitCode() != exitFinding {
 		c.t.Errorf("it ended with %v: %s", s.ProcessState, s.read("supervise.log"))
 	}
-	for _, found := range regexp.MustCompile(`asked for (.*)\.`).FindAllStringSubmatch(s.read("supervise.log"), -1) {
+	before, _, _ := strings.Cut(s.read("supervise.log"), "beginning again")
+	for _, found := range regexp.MustCompile(`asked for (.*)\.`).FindAllStringSubmatch(before, -1) {
 		asked = append(asked, found[1])
 	}
 	return asked

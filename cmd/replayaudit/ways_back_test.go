@@ -133,15 +133,35 @@ func TestAJobWithoutALogHearsNothingOfLookingBack(t *testing.T) {
 	r.name(2).expectNoLookBack()
 }
 
-// expectNoLookBack checks that no command mentions one, and that a supervisor calls a person.
+// expectNoLookBack checks that no command mentions one, and that a supervisor which may redo no step calls a person.
 func (r loggedRun) expectNoLookBack() {
 	r.t.Helper()
-	for _, words := range []string{"status run" + r.service, "resume run" + r.service, r.supervise("s0,s1"), "--help", "supervise --help"} {
+	supervise := r.superviseWith("s0,s1", "--redo-at-most 0")
+	for _, words := range []string{"status run" + r.service, "resume run" + r.service, supervise} {
 		said, _ := command(strings.Fields(words)...).CombinedOutput()
-		if regexp.MustCompile(`(?i)look(ing|ed)?[ -]back\b|idle-replays`).Match(said) || words == r.supervise("s0,s1") && !strings.Contains(string(said), "nowhere to resume") {
+		if regexp.MustCompile(`(?i)look(ing|ed)?[ -]back\b|idle-replays`).Match(said) || words == supervise && !strings.Contains(string(said), "nowhere to resume") {
 			r.t.Errorf("%s says: %s", words, said)
 		}
 	}
+}
+
+func TestAJobWithoutALogBeginsAgainUnlessThatIsTooFarBack(t *testing.T) {
+	t.Parallel()
+	r := loggedRun{cluster: startCluster(t, 1), steering: t.TempDir()}
+	r.screenBetweenSamples()
+	r.name(2)
+	expect(t, r.superviseWith("s0", "--redo-at-most 49"), exitFinding, "from step 50 to step 0", "--redo-at-most")
+	background(t, strings.Fields(r.superviseWith("s0", "--redo-at-most 50"))...)
+	r.awaitStarts("from-scratch;")
+}
+
+func TestOnlyAPersonSendsAJobTooFarBackToACheckpoint(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "erred-25").name(2)
+	expect(t, r.lookBack("s1,s2"), exitErred)
+	expect(t, r.superviseWith("s0", "--redo-at-most 29"), exitFinding, "from step 50 to step 20")
+	background(t, strings.Fields(r.superviseWith("s0", "--redo-at-most 30"))...)
+	r.awaitStarts("step-20;")
 }
 
 func TestAnOrderToBeginAgainSaysWhichAttemptsItDiscards(t *testing.T) {

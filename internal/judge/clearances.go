@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -162,6 +164,28 @@ func (j *Judge) clearedSteps() cleared {
 		all[id] = all[id].joined()
 	}
 	return all
+}
+
+// ClearedIn returns a function that stays valid without the judge. For a checkpoint in no doubt, that yields each chip
+// with each attempt in which the chip is cleared of the last step that led there.
+func (j *Judge) ClearedIn() func(Checkpoint) iter.Seq2[ChipID, uint32] {
+	all := j.clearedSteps()
+	chips := slices.SortedFunc(maps.Keys(all), ChipID.compare)
+	return func(c Checkpoint) iter.Seq2[ChipID, uint32] {
+		return func(yield func(ChipID, uint32) bool) {
+			if len(chips) == 0 || c.Doubt.Reason != "" {
+				return
+			}
+			for _, last := range ancestry(c) {
+				holdsIt := func(s span) bool { return s.after.compare(last) < 0 && last.compare(s.last) <= 0 }
+				for _, chip := range chips {
+					if slices.ContainsFunc(all[chip], holdsIt) && !yield(chip, last.attempt) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // from returns what is left of some spans without the steps in which their owners are cleared.

@@ -51,24 +51,25 @@ type server struct {
 	Config
 	ledger *ledger.Ledger
 	// alive is cancelled when the node stops. Work that outlasts a request runs under it.
-	alive       context.Context
-	leader      atomic.Pointer[leader]
-	followed    atomic.Pointer[followed]
-	lagging     chan struct{} // wakes follow when a read is waiting for it
-	watchers    atomic.Int32
-	machines    machines
-	successors  successors
-	hookSenders []*hookSender
-	repairs     stream[*api.Repair]
-	revocations revocations
-	looks       looks // shares concurrent looks at a run's folder
-	noteLooks   looks // likewise at its notes
-	launchLooks looks // and at its newest start
-	forwards    forwardLimiter
-	decoder     decoder
-	lists       lists
-	admission   *admission
-	shedCalls   atomic.Uint64
+	alive            context.Context
+	leader           atomic.Pointer[leader]
+	followed         atomic.Pointer[followed]
+	lagging          chan struct{} // wakes follow when a read is waiting for it
+	watchers         atomic.Int32
+	machines         machines
+	successors       successors
+	hookSenders      []*hookSender
+	repairs          stream[*api.Repair]
+	revocations      revocations
+	looks            looks // shares concurrent looks at a run's folder
+	noteLooks        looks // likewise at its notes
+	launchLooks      looks // and at its newest start
+	supervisionLooks looks // and at its supervisor's note
+	forwards         forwardLimiter
+	decoder          decoder
+	lists            lists
+	admission        *admission
+	shedCalls        atomic.Uint64
 
 	agreedRules    atomic.Uint32 // that every node has been seen to know
 	inheritRounds  atomic.Uint64 // numbers the calls of inherit

@@ -18,9 +18,9 @@ import (
 
 var errNotAlone = errors.New("another supervisor of this run, or its job, is running on this machine; end that first")
 
-// beAlone keeps a second supervisor of this run from starting on this machine while the file is open in any process.
-// Its job would train in the same folder. The keeper of one that was killed has Grace to end its job.
-func (c Config) beAlone(ctx context.Context) (*os.File, error) {
+// BeAlone keeps a second supervisor of this run from starting on this machine while the file is open in any process.
+// Its job would train in the same folder. The keepers of one that was killed have Grace to end its job, verifiers and replayers.
+func (c Config) BeAlone(ctx context.Context) (*os.File, error) {
 	run := c.nameAndService()
 	if c.Folder != "" {
 		run = resolved(c.Folder)
@@ -34,7 +34,7 @@ func (c Config) beAlone(ctx context.Context) (*os.File, error) {
 			return socket.File()
 		} else if !errors.Is(err, syscall.EADDRINUSE) {
 			return nil, err
-		} else if time.Since(began) > c.Grace+2*retryPause || !sleep(ctx, pollPeriod) {
+		} else if time.Since(began) > max(c.Grace, ReplayersGrace)+2*retryPause || !sleep(ctx, pollPeriod) {
 			return nil, errNotAlone
 		}
 	}

@@ -21,8 +21,11 @@ const (
 	lookPeriod  = 100 * time.Millisecond
 	looksPerLog = 300
 
-	// lockDescriptor is where the keeper has the file of beAlone.
-	lockDescriptor = 3
+	// ReplayersGrace is short, since a verifier or a replayer has nothing to save.
+	ReplayersGrace = 2 * time.Second
+
+	// The keeper may be given two locks to hold, such as that of BeAlone.
+	firstLock, secondLock = 3, 4
 )
 
 // Keep runs a job's command, and returns its exit code once all that it started has ended. It must be all that
@@ -34,7 +37,8 @@ const (
 // that nothing is left.
 func Keep(ctx context.Context, command []string, grace time.Duration) (code int, err error) {
 	OutliveTheLog()
-	syscall.CloseOnExec(lockDescriptor) // The job's agents outlive it.
+	syscall.CloseOnExec(firstLock) // The job's agents outlive it.
+	syscall.CloseOnExec(secondLock)
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}

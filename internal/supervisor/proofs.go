@@ -3,11 +3,12 @@ package supervisor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -20,14 +21,10 @@ import (
 // See journal/proving-a-way-on.md.
 
 const (
-	// maxStepsRepeated is the most work that is done again without a person's word, or Verify.
-	maxStepsRepeated = 20_000
 	// A proof may fail through no fault of the checkpoint, so each gets a second try on other hosts.
 	triesOfEach, maxProofs = 2, 8
 	listedToProve          = 1000
 )
-
-var errNowhere = errors.New("there is nowhere to resume from")
 
 // placement is a host at its place in REPLAYAUDIT_HOSTS, which decides its ranks.
 type placement struct {
@@ -35,31 +32,28 @@ type placement struct {
 	place int
 }
 
-// planOrProve is plan, after a proof if that is the only way on.
-func (c Config) planOrProve(ctx context.Context, last start) (start, error) {
-	next, err := c.plan(ctx, last)
-	if !errors.Is(err, errNowhere) || c.Prove == nil {
-		return next, err
-	}
-	tries, hosts := map[string]int{}, slices.Concat(next.hosts, next.spares)
-	orders := c.verifiersOrders(hosts)
-	for try := range maxProofs {
+// prove has some hosts try checkpoints until one is proved. It reports whether they have tried any.
+func (c Config) prove(ctx context.Context, hosts []string) (tried bool) {
+	defer c.bulletin.post(func(s *api.Supervision) { s.Proving = nil })
+	tries, orders := map[string]int{}, c.verifiersOrders(hosts)
+	for try := 0; try < maxProofs && c.Prove != nil; try++ {
 		run, target := c.toProve(ctx, tries)
 		if target == nil {
 			break
 		}
 		tries[target.Path]++
 		c.Log.Warn("there is no checkpoint to go on from, so other hosts repeat the steps to one", "path", target.Path)
+		pace := c.secondsPerStep(ctx, run)
+		c.bulletin.post(func(s *api.Supervision) {
+			s.Proving, s.ProvingSince, s.SecondsPerStep = &pb.Point{Attempt: target.Attempt, Step: target.Step}, timestamppb.Now(), pace
+		})
 		failure := c.Prove(ctx, run, orders[try%len(orders)][:c.Need], target.Path)
 		if failure == nil {
-			return c.plan(ctx, last)
+			break
 		}
 		c.Log.Warn("the proof has failed", "error", failure)
 	}
-	if len(tries) == 0 {
-		return next, err
-	}
-	return c.plan(ctx, last) // The failures have changed what there is to say.
+	return len(tries) > 0
 }
 
 // toProve returns the next checkpoint to try, or nil.
@@ -81,7 +75,7 @@ func (c Config) mayProve(now standing) bool {
 		return true
 	}
 	_, err := os.Stat(filepath.Join(c.folderOf(now.run), "trails")) // Only a PyTorch job has them, and a proof needs them.
-	return err == nil && d != nil && d.Newest.Step <= maxStepsRepeated
+	return err == nil && d != nil && !c.isTooFar(now, 0)
 }
 
 // isUnprovable passes a loop's checkpoint even if it was pruned, since its proof needs only the trails.
@@ -93,11 +87,15 @@ func isUnprovable(c *api.CheckpointStatus) bool {
 	return err != nil && filepath.Base(c.Path) != fmt.Sprintf("attempt-%d-step-%d", c.Attempt, c.Step)
 }
 
-// chooseToProve takes the newest checkpoint that is not withdrawn. A proof that differs withdraws all from that step on,
+// chooseToProve takes the newest checkpoint that is not withdrawn, or an older one whose proof would clear that. A proof that differs withdraws all from that step on,
 // so the next choice comes before it. If all are withdrawn, the newest would save the most, and the oldest is the likeliest to pass.
 func chooseToProve(newestFirst []*api.CheckpointStatus, d *api.Doubtful, tries map[string]int) *api.CheckpointStatus {
 	var choices []*api.CheckpointStatus
 	if i := slices.IndexFunc(newestFirst, func(c *api.CheckpointStatus) bool { return !c.Withdrawn }); i >= 0 {
+		clearsIt := func(c *api.CheckpointStatus) bool {
+			return !c.Withdrawn && c.Attempt == d.GetToProve().GetAttempt() && c.Step == d.GetToProve().GetStep()
+		}
+		i = max(i, slices.IndexFunc(newestFirst, clearsIt))
 		choices = newestFirst[i : i+1]
 	} else if n := len(newestFirst); n > 0 && !(d.GetDissent() && d.VerifiersAgree) {
 		choices = []*api.CheckpointStatus{newestFirst[0], newestFirst[n-1]}

@@ -11,6 +11,8 @@ from replayaudit.paths import refuse_urls
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
 #: and the service that it asked.
 OFFERED, OFFERED_BY = "REPLAYAUDIT_OFFERED", "REPLAYAUDIT_OFFERED_BY"
+#: With its order to begin again, the last attempt that is given up.
+DISCARDED = "REPLAYAUDIT_DISCARDED"
 #: As `resume`, the order to begin at step 0. An empty value is no order: it is what a failed
 #: `$(replayaudit resume RUN)` gives.
 FROM_SCRATCH = "from-scratch"

@@ -3,6 +3,7 @@
 import shutil
 
 from tests.support.framework_jobs import Job, fault
+from tests.support.service import DOUBTFUL, GO_ON
 from tests.torch.test_weights import OWN_LOOP, error, runs  # noqa: F401
 
 
@@ -27,6 +28,16 @@ def test_so_does_a_copy_of_that_model(runs, tmp_path):  # noqa: F811
     faults = [fault(2, output="weight_grad")]
     assert error(first, "a", faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == ""
     assert '"tainted"' in (tmp_path / "a-copy/replayaudit-weights/manifest.json").read_text()
+
+
+def test_a_model_is_marked_only_while_it_is_exported_in_doubt(runs, tmp_path):  # noqa: F811
+    job, mark = runs[0], tmp_path / "a/IN-DOUBT.txt"
+    assert error(job, "a", faults=[fault(2, output="weight_grad")])
+    spares = {"REPLAYAUDIT_HOST": "spare{rank}"}
+    assert error(job, "a", **spares, **DOUBTFUL, **GO_ON) == ""
+    assert "may be wrong: it has steps that are in doubt" in mark.read_text()
+    assert error(job, "a", **spares, **DOUBTFUL, REPLAYAUDIT_RESUME="from-scratch") == ""
+    assert not mark.exists()
 
 
 def test_a_model_whose_job_died_as_it_saved_is_refused(runs, tmp_path):  # noqa: F811

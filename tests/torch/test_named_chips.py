@@ -126,7 +126,8 @@ def test_nor_one_of_a_lone_suspect(tmp_path):
     """With all ranks on one host, nobody can be named."""
     stop, _ = train(tmp_path, fault(5, "one1"), hosts="one")
     assert stop and not ask("verdicts", tmp_path)["verdicts"]
-    assert [each.name for each in (tmp_path / "run" / "doubtful").iterdir()] == ["1-0-1"]
+    notes = (tmp_path / "run" / "doubtful").iterdir()
+    assert {each.name.partition("-open-of-")[0] for each in notes} == {"1-0-1"}
     refusal, done = train(tmp_path, hosts="one")
     assert "no other host is a suspect" in refusal and "ACCEPT_DOUBTFUL=1" in refusal and not done
     assert train(tmp_path, hosts="one", accept_doubtful=True) == ("", [5, 6])

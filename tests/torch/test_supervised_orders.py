@@ -24,3 +24,11 @@ def test_a_job_notes_the_host_of_a_chip_that_only_its_folder_convicts(tmp_path, 
     assert "does not list it" in begins_at(job, 3)
     hosts = json.loads((chips.parent / "refused").read_bytes())
     assert hosts == {serial: serial.rpartition("/")[0]}
+
+
+def test_a_supervisors_order_to_begin_again_lapses_once_the_job_has_saved(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    assert begins_at(job, 4) == 0
+    job.env |= {"REPLAYAUDIT_RESUME": "from-scratch", "REPLAYAUDIT_DISCARDED": "1"}
+    assert begins_at(job, 2, REPLAYAUDIT_OFFERED="") == 0
+    assert begins_at(job, 3, REPLAYAUDIT_OFFERED="") == 2

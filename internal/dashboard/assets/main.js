@@ -2,6 +2,7 @@
 
 import { age, byId, count, h, runLink, service, show } from "./dom.js";
 import { fleet, machine, oneVerdict } from "./fleet.js";
+import { recovery } from "./recovery.js";
 import { cases, figures, hosts, ledger, namesakes, resume, troubled, verdict } from "./sections.js";
 import { timeline } from "./timeline.js";
 
@@ -152,6 +153,7 @@ async function draw() {
     if (hash !== location.hash) return status.problem;
     show("namesakes", namesakes(run, status.runs));
     drawHosts().catch(() => {}); // The next poll tries again.
+    show("recovery", recovery(run));
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));
     show("figures", figures(run));

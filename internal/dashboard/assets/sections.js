@@ -2,6 +2,7 @@
 // comes with a sign and a word, so that the page can be read without colour.
 
 import { age, at, command, count, h, hostLink, link, number, runWord, some, verdictLink } from "./dom.js";
+import { answer } from "./recovery.js";
 
 const CASES_SHOWN = 50;
 
@@ -28,16 +29,20 @@ const ACTIVITY = { silent: "; nothing heard since", ended: "; the job has ended"
 
 const silent = (run) => run.activity?.state === "silent";
 
+const doubtAhead = (run) => (run.doubtful?.left_behind ? null : run.doubtful);
+const unanswered = (run) => run.unresolved.filter((c) => !c.repaired);
+
 const warnings = (run) => [
   silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
   run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
   run.training_on_named.length > 0 && `Training on named chips: attempt ${run.attempt} has trained on ${some(run.training_on_named.map((chip) => chip.name), 6)}.`,
-  run.doubtful?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: ${run.doubtful.newest.doubt}.`,
+  run.recoverable?.tone === "bad" && `Not recoverable: ${run.recoverable.text}.`,
+  doubtAhead(run)?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: ${run.doubtful.newest.doubt}.`,
   run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
   run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,
-  run.unresolved.length > 0 && `${count(run.unresolved.length, "case")} unresolved; the newest: ${run.unresolved[0].reason}`,
+  unanswered(run).length > 0 && `${count(unanswered(run).length, "case")} unresolved; the newest: ${unanswered(run)[0].reason}`,
   run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence did not fit in a spool, or had to be set aside.`,
 ].filter(Boolean);
 
@@ -118,7 +123,7 @@ export function resume(run) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved || run.lacks ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
       run.lacks ? h("p.warn", `⚠ Nothing is offered: ${run.lacks}`) : null,
-      lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(run.doubtful)];
+      lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(doubtAhead(run))];
   }
   return [
     h("h2", "Resume point"),
@@ -129,7 +134,7 @@ export function resume(run) {
     command(`replayaudit resume ${runWord(run)}`),
     lost,
     unproved(run),
-    doubtful(run.doubtful),
+    doubtful(doubtAhead(run)),
   ];
 }
 
@@ -141,6 +146,7 @@ export function figures(run) {
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
       : figure("Newest clean checkpoint", "None", run.unproved ? `step ${number(run.unproved.checkpoint.step)} is unproved` : "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
+    run.recoverable && answer("After a naming", run.recoverable),
   ];
 }
 

@@ -8,6 +8,7 @@ checks had missed, the judge also withdraws those since the chip's last passed s
 from collections.abc import Iterable, Sequence
 
 from replayaudit.evidence_pb2 import CaseFile, Chip, Doubt, Grade, Point, Work
+from replayaudit.group.roster import id_of
 from replayaudit.group.world import World
 
 #: The grades of steps that may hold an error which no check saw.
@@ -16,13 +17,17 @@ UNPROVED = (Grade.sampled, Grade.screened)
 MAX_DOUBTS = 512
 
 
-def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:
+def doubts_about(
+    world: World, work: Work, chips: Sequence[Chip], by_sample: bool, in_gradient: bool = False
+) -> list[Doubt]:
     """The doubts that a case about `work` casts on `chips`. All ranks call it, with the same."""
     if not (chips and (by_sample or _has_unproved_steps(world))):
         return []
     mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
     for doubt in mine if by_sample else ():
-        world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt)
+        doubt.in_gradient = in_gradient
+        chip = id_of(doubt.chip) if in_gradient else b""
+        world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt, chip=chip)
     if mine and by_sample:
         world.folder.forget_open_sample(work)
     shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
@@ -42,8 +47,8 @@ def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> Non
         world.folder.note_suspect(case.suspects[0].host)
     # Earlier training may have unproved steps even if this has none. A verifier trains nothing.
     if faulty and world.rank == 0 and (world.folder.keeps_claims or _has_unproved_steps(world)):
-        doubts = _look_up(world, case.work, faulty, by_sample=False)
-        world.folder.note_doubtful(min(doubt.first_attempt for doubt in doubts), case.work.attempt)
+        for doubt in _look_up(world, case.work, faulty, by_sample=False):
+            world.folder.note_doubtful(doubt.first_attempt, case.work.attempt, id_of(doubt.chip))
 
 
 def open_doubt(world: World, work: Work, audited: Chip) -> Doubt:

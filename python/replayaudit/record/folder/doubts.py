@@ -3,7 +3,9 @@
 import contextlib
 import logging
 import re
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
 from replayaudit.evidence_pb2 import (
     Lineage,
@@ -19,19 +21,24 @@ from replayaudit.record.files import (
 from replayaudit.record.folder.identity import Identity
 
 #: Earlier releases take a note only with this start of a suffix. internal/notes has it too.
-_AGAIN = "-open-again"
+_AGAIN, _OF = "-open-again", "-open-of-"
+#: The `cleared` of a checkpoint that the service lists.
+Cleared = Iterable[Mapping[str, Any]]
 
 log = logging.getLogger("replayaudit")
 
 
 class Doubts(Identity):
-    def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
+    def note_withdrawn(
+        self, after: Point, last_attempt: int, dissent: Point | None = None, chip: bytes = b""
+    ) -> str:
         """Records that all checkpoints from a step to an attempt's end are withdrawn.
 
         That is for a failed sample, or for a verifier's `dissent`. A restart may ask the service
         before that has heard of it. internal/client reads this too. Returns the note's name.
+        A look back at the `chip` with that id can answer it.
         """
-        name = f"{after.attempt}-{after.step}-{last_attempt}"
+        name = f"{after.attempt}-{after.step}-{last_attempt}{_of(chip)}"
         name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else self._again(last_attempt)
         self._withdraw(name)
         return name
@@ -59,27 +66,32 @@ class Doubts(Identity):
                 note.unlink(missing_ok=True)
         (self.path / "refuted" / f"{proved.attempt}-{proved.step}").unlink(missing_ok=True)
 
-    def is_withdrawn(self, point: tuple[int, int], vetted: int = 0) -> bool:
+    def is_withdrawn(self, point: tuple[int, int], vetted: int = 0, cleared: Cleared = ()) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
-        return self._is_noted("withdrawn", point, vetted)
+        return self._is_noted("withdrawn", point, vetted, cleared)
+
+    def is_beyond_replays(self, point: tuple[int, int]) -> bool:
+        """Like `is_withdrawn`, without the notes that a look back could answer."""
+        return self.is_withdrawn(point, cleared=[{"chip": "", "attempt": point[0]}])
 
     def has_heard_dissent(self, point: tuple[int, int]) -> bool:
         """Whether a verifier's dissent, that some service has heard of, covers a checkpoint."""
-        return self.is_refuted(point) or self._is_noted("dissents", point, 0)
+        return self.is_refuted(point) or self._is_noted("dissents", point, 0, ())
 
     def is_refuted(self, point: tuple[int, int]) -> bool:
         return is_there(self.path / "refuted" / "{}-{}".format(*point))
 
-    def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
+    def note_doubtful(self, first_attempt: int, last_attempt: int, chip: bytes = b"") -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
         try:
             (folder := self.path / "doubtful").mkdir(exist_ok=True)
-            write_file(folder / f"{first_attempt}-0-{last_attempt}{self._again(last_attempt)}", b"")
+            name = f"{first_attempt}-0-{last_attempt}{_of(chip)}{self._again(last_attempt)}"
+            write_file(folder / name, b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are doubtful: %s", error)
 
-    def is_doubtful(self, point: tuple[int, int], vetted: int = 0) -> bool:
-        return self._is_noted("doubtful", point, vetted)
+    def is_doubtful(self, point: tuple[int, int], vetted: int = 0, cleared: Cleared = ()) -> bool:
+        return self._is_noted("doubtful", point, vetted, cleared)
 
     def _again(self, attempt: int) -> str:
         """Ends the name of a note about a former run's attempt, which no start has vetted."""
@@ -102,8 +114,14 @@ class Doubts(Identity):
                 notes[proof / "dissent"] = (proof / "dissent").read_text()
         return notes
 
-    def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
-        names, form = self._notes(kind).values(), r"(\d+)-(\d+)-(\d+)(-at-|-open-|$)"
+    def _is_noted(self, kind: str, point: tuple[int, int], vetted: int, cleared: Cleared) -> bool:
+        form = r"(\d+)-(\d+)-(\d+)(-at-|-open-|$)"
+        answered = [_OF + each["chip"] for each in cleared if each["attempt"] == point[0]]
+        names = (n for n in self._notes(kind).values() if not any(each in n for each in answered))
         spans = filter(None, (re.match(form, name) for name in names))
         counted = (s for s in spans if s[4] == "-at-" or _AGAIN in s.string or int(s[3]) > vetted)
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)
+
+
+def _of(chip: bytes) -> str:
+    return _OF + chip.hex() if chip else ""

@@ -13,7 +13,7 @@ import shutil
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -46,8 +46,11 @@ _ALL_NOTED, _NOTE_LOST = "all-noted", "note-lost"
 class Exports:
     """Notes one job's lineage. It outlasts the audit, and keeps no model alive."""
 
-    def __init__(self, world: World | None = None) -> None:
-        self._world = world
+    def __init__(
+        self, world: World | None = None, mark: Callable[[Path], None] = lambda _: None
+    ) -> None:
+        """`mark` is given each export. See doubtful_exports.py."""
+        self._world, self._mark = world, mark
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
         self.is_paused = False
@@ -165,6 +168,8 @@ class Exports:
         with self._marking_failure(path):
             if path.is_file():
                 self._note_file(path)
+                with _logging_failure(path):
+                    self._mark(path)
             self._forget_unfinished(path)
 
     @property
@@ -210,6 +215,8 @@ class Exports:
                 kept.mkdir(parents=True, exist_ok=True)
                 write_file(kept / checkpoint.MANIFEST, (notes / checkpoint.MANIFEST).read_bytes())
         self._note_in(notes, sorted(digests))
+        with _logging_failure(path):
+            self._mark(path)
 
     def _note_file(self, path: Path) -> str:
         """Notes it in the run's folder, and returns its digest."""

@@ -20,7 +20,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, same_place, write_file
 from replayaudit.record.folder import led_to, where_saved
-from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED
+from replayaudit.settings import ACCEPT_DOUBTFUL, DISCARDED, FROM_SCRATCH, OFFERED
 from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership, relaunch
 from replayaudit.torch.checkpoint.vetting import Use, held_against, own_lineage
 from replayaudit.torch.history.proof_folder import original_of
@@ -90,7 +90,7 @@ def _saved_since_the_order(
         # `supervise` has a newer order than the script's, unless it passes on a person's own.
         is_passed_on = ordered and os.environ.get("REPLAYAUDIT_RESUME") == _given(settings)
         if OFFERED in os.environ and (os.environ[OFFERED] or not is_passed_on):
-            before = 0
+            before = int(os.environ.get(DISCARDED) or 0)
         if all(each[0] <= before or is_there(_failure_note(world, each)) for each in points):
             return "", ""
         rules = settings

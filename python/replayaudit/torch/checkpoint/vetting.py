@@ -206,7 +206,7 @@ def _noted_against(
             attempt, step = map(int, re.findall(r"\d+", name))
             proofs.append({"attempt": attempt, "step": step, "grade": "clean"})
     is_proved = any((each.get("attempt"), each.get("step")) in points for each in proofs)
-    if not is_proved and any(map(folder.is_withdrawn, points)):
+    if not is_proved and any(map(folder.is_beyond_replays, points)):
         return "is withdrawn, since a sample or a proof failed"
-    doubt = marks.noted_doubt(folder, lineage, proofs)
+    doubt = marks.noted_doubt(folder, lineage, [*listed, *proofs] if is_current else proofs)
     return doubt and f"is doubtful: {doubt}"

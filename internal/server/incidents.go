@@ -1,0 +1,59 @@
+package server
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/incident"
+	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// addIncident completes a status with what a supervisor says, and with the answers of package incident.
+func (s *server) addIncident(r *run, status *api.RunStatus) {
+	if folder := status.Folder; !s.NoFileChecks {
+		status.Supervision, _ = s.supervisionLooks.await(r.name, time.Now().Add(lookTimeout), func() any {
+			if label, _ := identity.ReadLabel(folder); label.Run != r.name {
+				return nil
+			}
+			return notes.ReadSupervision(folder)
+		}).(*api.Supervision)
+	}
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	if d := status.Doubtful; d != nil {
+		offered := cmp.Or(status.Unproved.GetCheckpoint(), status.Resume)
+		d.LeftBehind = offered != nil && isAfter(offered, d.Newest) && offered.Attempt > d.Newest.Attempt ||
+			status.Attempt > d.Newest.Attempt && r.judge.TrainsInNoDoubt()
+	}
+	incident.Tell(status, r.newestFault(status))
+}
+
+// newestFault must be called with the run's entries locked. It returns nil if the run has had none.
+func (r *run) newestFault(status *api.RunStatus) (fault *incident.Fault) {
+	take := func(other *incident.Fault) {
+		if fault == nil || isAfter(other.At, fault.At) {
+			fault = other
+		}
+	}
+	for _, v := range r.verdicts {
+		take(&incident.Fault{At: &pb.Point{Attempt: v.Attempt, Step: v.Step}, Chip: v.Chip, InReplay: v.Replay})
+	}
+	for _, c := range status.Unresolved {
+		if c.LoneSuspect != "" {
+			take(&incident.Fault{At: &pb.Point{Attempt: c.Work.GetAttempt(), Step: c.Work.GetStep()}, Host: c.LoneSuspect})
+		}
+	}
+	if fault == nil {
+		return nil
+	}
+	for c := range r.judge.Checkpoints() {
+		if isAfter(fault.At, c) {
+			break
+		}
+		fault.Saved = fault.Saved || c.Attempt == fault.At.Attempt && c.Grade == pb.Grade_tainted
+	}
+	return fault
+}
