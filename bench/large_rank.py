@@ -39,7 +39,7 @@ def timed(job: Job, level: str, on_gpu: bool) -> dict[str, Any]:
             torch.cuda.synchronize()
             (profiler.start if len(marks) == last + 1 else profiler.stop)()
 
-    coverage = job.train(level, last + 1, mark)
+    coverage = job.train(level, last + 1, mark)[-1]
     pairs = pairwise(marks[WARM_STEPS : last + 1])
     steps_ms = [a.elapsed_time(b) if on_gpu else b - a for a, b in pairs]
     found: dict[str, Any] = {"ms": round(statistics.median(steps_ms), 1)}

@@ -67,7 +67,7 @@ def _calls(
     claim: StepClaim, widths: Widths, twice: Container[Site], reread: Container[Site]
 ) -> Iterator[_Call]:
     entries = list(zip(claim.kinds, claim.forms, claim.values, strict=True))
-    places = {entry: at for at, entry in reversed(list(enumerate(entries)))}
+    places = {entry: at for at, entry in enumerate(entries)}
     seen, saved = defaultdict[int, int](int), None
     for kind, form, value in entries:
         if kind == Entry.GRADIENT:
