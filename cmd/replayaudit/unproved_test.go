@@ -141,3 +141,13 @@ func TestTheDashboardShowsAnUnprovedCheckpointBesideTheRecommendedOne(t *testing
 	p.shows("resume", "Step 20 is clean", "Step 30 is only screened: unproved")
 	p.screenshot("unproved-beside-clean")
 }
+
+func TestOfOneStepsCheckpointsTheBestIsOfferedThoughItWasCertifiedFirst(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	proved := fixture.Checkpoint(t, filepath.Join(c.dir, "proved"), 10)
+	c.write(fixture.Reports("run", 10, pb.Grade_clean, proved)...)
+	c.drain()
+	c.certify("run", 10, pb.Grade_screened)
+	expect(t, "resume run --accept screened"+c.service, 0, proved.Path)
+}
