@@ -24,6 +24,7 @@ nav:
       - docs/api.md
       - docs/python-api.md
       - The screen: docs/screen.md
+      - The budget: docs/budget.md
       - docs/protocol.md
       - docs/drills.md
   - Results and limits:

@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 import torch
 
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin.worker import FINISHED
 from replayaudit.torch import clocks
 from replayaudit.torch.history.step_log import StepLog
@@ -27,6 +28,13 @@ def in_turn(_secret, step):
     return (THIN, CHECKED, THIN, TIMED)[(step - REVIEWED - 1) % 4]
 
 
+def damage_a_weight(layer, _args):
+    if NOW["step"] == 7 and not NOW["strikes"]:
+        with torch.no_grad():
+            layer.mlp.up.weight.data.neg_()
+        NOW["strikes"] += 1
+
+
 def job(me, steps, faults=(), build="usual", parallel="fsdp", twist=""):
     """Rank 1 errs in each (step, number of a product) of `faults`."""
     budget_jobs.hurry(in_turn)
@@ -34,6 +42,8 @@ def job(me, steps, faults=(), build="usual", parallel="fsdp", twist=""):
         readings = itertools.cycle([0, math.inf, math.nan, -1e30, 1e30])
         clocks.wall_s = clocks.time.thread_time = partial(next, readings)
     model = budget_jobs.spread(budget_jobs.transformer(build), parallel, me.size)
+    if twist == "damaged gather" and me.rank == 1:
+        model[1].register_forward_pre_hook(damage_a_weight)
     counts = NOW.setdefault("products", {})
 
     def spoil(result):
@@ -104,6 +114,26 @@ def test_a_job_that_repairs_sheds_nothing_from_the_step_after_a_suspicion(tmp_pa
     assert shed_in(ending)[REVIEWED:] == [Shed.RESULTS | Shed.PRODUCTS] + [0] * 7
     assert ending.states == run(tmp_path, job, 14, (), "usual", "ddp", audited=False).states
     assert ending.ask("status")["runs"][0]["budget"]["share"] == 1
+
+
+@pytest.mark.parametrize(
+    ("note", "shed"), [({"h2": 8}, 0), ({"h2": 5, "spare": 8}, ALL), (None, 0)]
+)
+def test_a_suspicion_from_before_the_start_counts_while_its_host_is_in_the_job(
+    tmp_path, note, shed
+):
+    (tmp_path / "run").mkdir()
+    if note:
+        RunFolder(tmp_path / "run").note_suspects_until(note)
+    else:
+        (tmp_path / "run/suspected-until").write_text("damaged")
+    assert shed_in(run(tmp_path, job, 8))[REVIEWED] == shed
+
+
+def test_a_damaged_gather_that_is_not_hashed_shows_in_the_recomputation_and_names_nobody(tmp_path):
+    ending = run(tmp_path, job, 10, (), "usual", "fsdp", "damaged gather")
+    assert (ending.strikes, ending.named, ending.suspects) == (1, set(), {"h1"})
+    assert max(ending.states) == 6
 
 
 def test_looking_back_finds_an_error_that_a_step_without_checksums_missed(tmp_path):

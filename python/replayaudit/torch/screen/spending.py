@@ -158,7 +158,8 @@ class Spending:
         world = self._world
         try:
             hosts = world.folder.suspects_at(step) | world.lone_suspects if not world.rank else ()
-        except (OSError, ValueError):
+        except (OSError, ValueError) as error:
+            log.warning("replayaudit: no check is shed, as the suspects are unknown: %s", error)
             return True
         return bool(hosts) and any(chip.host in hosts for chip in world.roster.chips)
 
