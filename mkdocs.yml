@@ -18,6 +18,7 @@ nav:
   - Operate:
       - docs/operations.md
       - docs/recovery.md
+      - docs/replay-log.md
       - docs/runbook.md
       - docs/security.md
   - Reference:

@@ -13,6 +13,8 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from transformers import LlamaConfig, LlamaForCausalLM, Trainer, TrainingArguments
 
+from replayaudit.torch import Audit
+
 TOKENS, ROWS = 32, 2
 
 
@@ -47,8 +49,6 @@ def in_a_loop(model: LlamaForCausalLM, text: torch.Tensor) -> None:
 
     to_do = range(steps)
     if run := os.environ.get("REPLAYAUDIT_RUN"):
-        from replayaudit.torch import Audit
-
         audit = Audit(model, optimizer, run=run, folder=folder, checkpoint_every=save_every)
         gradient, to_do = audit.gradient(gradient), audit.steps(steps)
     for step in to_do:
