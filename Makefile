@@ -140,9 +140,15 @@ test-service: go-tests-built
 demo: all
 	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo $(if $(STAY),--stay)
 
-.PHONY: demo-llama
+# A whole incident under `supervise`.
+.PHONY: demo-llama prove-llama
 demo-llama: torch
-	.venv/bin/python scenarios/demo_llama.py $(if $(STAY),--stay)
+	rm -rf out/demo-llama
+	.venv/bin/python -m replayaudit.standin.incident --unseen 14 --step 27 $(if $(STAY),--stay) scenarios/llama.py loop out/demo-llama 40 10
+
+# A drill with a Llama, in which the ledger's leader crashes, and then a proof by hand.
+prove-llama: torch
+	.venv/bin/python scenarios/prove_llama.py $(if $(STAY),--stay)
 
 # The documentation site, in build/site. A broken link or anchor fails it. To browse: make docs SERVE=1
 # SERVE is off, as it never ends. Gain not measured; no journal entry.
@@ -257,6 +263,11 @@ framework-overhead: torch .venv-frameworks/.installed
 .PHONY: pytorch-campaign
 pytorch-campaign: torch
 	.venv/bin/python bench/screen/campaign.py $(ARGS)
+
+# 50 unseen errors, each with a later naming, for each of three supervised jobs. About half an hour on 8 cores.
+.PHONY: recovery-campaign
+recovery-campaign: torch .venv-frameworks/.installed
+	$(MAY_MOUNT) .venv/bin/python bench/recovery/campaign.py $(ARGS)
 
 # A lowest-bit fault in a Llama with activation checkpointing, in 20 seeds. About 3 minutes on 10 cores.
 .PHONY: lowest-bit

@@ -16,7 +16,7 @@ from typing import NamedTuple
 #: Each lane's share of the cores, and the targets that it makes in turn.
 LANES = [
     (1 / 4, ["test-service", "check-dist", "short-campaign"]),
-    (7 / 16, ["test-drills", "demo-llama"]),
+    (7 / 16, ["test-drills", "demo-llama", "prove-llama"]),
 ]
 #: With fewer, a lane would be too narrow for the clusters that its tests start.
 FEWEST_CORES = 24

@@ -25,10 +25,12 @@ from typing import Any
 
 from tests.support.service import BINARY, running_service
 
-HERE = Path(__file__).resolve().parent
+ROOT = Path(__file__).resolve().parents[2]
 STEPS, SAVE_EVERY, RANKS, LIMIT_S = 12, 4, 3, 900
-LLAMA = "transformers.models.llama.modeling_llama", "transformers.trainer", "torch.distributed.fsdp"
-IMPORTS = {"loop": LLAMA, "trainer": LLAMA, "titan": ("torch._dynamo", "torch.distributed.fsdp")}
+TORCH = "torch._dynamo", "torch.distributed.fsdp", "torch.distributed.checkpoint"
+LLAMA = *TORCH, "transformers.models.llama.modeling_llama"
+TITAN = *TORCH, "torch.distributed.pipelining", "torch.utils.tensorboard", "datasets"
+IMPORTS = {"loop": LLAMA, "trainer": (*LLAMA, "transformers.trainer"), "titan": TITAN}
 Case = dict[str, Any]
 
 
@@ -43,20 +45,21 @@ def draw(job: str, seed: int) -> Case:
 def prepare(case: Case, folder: Path) -> tuple[list[str], dict[str, str]]:
     """The command that starts a case's job, and its environment."""
     folder.mkdir(parents=True)
-    env = {k: v for k, v in os.environ.items() if not k.startswith("REPLAYAUDIT_")}
+    env = {k: v for k, v in os.environ.items() if not k.startswith(("REPLAYAUDIT_", "PYTHON"))}
     env |= {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo", "HF_HUB_OFFLINE": "1"}
-    script = [HERE / "llama.py", case["job"], folder / "out", STEPS, SAVE_EVERY]
+    script = [ROOT / "scenarios/llama.py", case["job"], folder / "out", STEPS, SAVE_EVERY]
     if case["job"] == "titan":
-        script = [HERE.parents[1] / "tests/frameworks/titan_on_cpu.py", "--module", "titan_on_cpu"]
+        script = [ROOT / "tests/frameworks/titan_on_cpu.py", "--module", "titan_on_cpu"]
         script += "--config", "llama", "--output-dir", folder / "out"
         texts = (json.dumps({"text": f"{n} squared is {n * n}"}) for n in range(1000))
         (folder / "texts.jsonl").write_text("\n".join(texts))
         recipe = {"training.steps": STEPS, "checkpointer.interval": SAVE_EVERY}
         env |= {"TEXTS": str(folder / "texts.jsonl"), "RECIPE": json.dumps(recipe)}
+        env["PYTHONPATH"] = str(ROOT / ".venv-frameworks")
         env["TORCHDYNAMO_DISABLE"] = "1"  # The faulty chip cannot reach into a compiled kernel.
     more = {"script": list(map(str, script)), "imports": IMPORTS[case["job"]]}
     (folder / "case.json").write_text(json.dumps(case | more | {"faulty": f"{folder.name}-h1"}))
-    return [sys.executable, str(HERE / "hosts.py"), str(folder / "case.json")], env
+    return [sys.executable, str(ROOT / "bench/recovery/hosts.py"), str(folder / "case.json")], env
 
 
 def events_of(command: list[Any], env: dict[str, str], folder: Path) -> tuple[int, list[Case]]:

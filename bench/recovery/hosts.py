@@ -41,7 +41,7 @@ class Chip(TorchDispatchMode):
     def __init__(self, case: dict[str, Any], is_faulty: bool) -> None:
         super().__init__()
         self._case, self._is_faulty, self._step = case, is_faulty, 0
-        self._draws, self._calls = random.Random(case["seed"]), Counter[str]()
+        self._draws, self._calls = random.Random(case["faulty"]), Counter[str]()
         self._target: tuple[str, int] | None = None
 
     def begin(self, step: int) -> None:

@@ -62,7 +62,7 @@ def test_the_wheel_has_all_that_the_rehearsal_imports():
     """tests/deployment/wheel.sh runs the demo from the wheel, but has no PyTorch for this."""
     build = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["hatch"]["build"]
     left_out = {path for each in build["targets"]["wheel"]["exclude"] for path in ROOT.glob(each)}
-    modules = ["replayaudit.standin.rehearse"]
+    modules = ["replayaudit.standin.rehearse", "replayaudit.standin.incident"]
     for module in modules:
         modules += needs(module) - {*modules}
     assert left_out and left_out.isdisjoint(FILES[module] for module in modules)

@@ -1,4 +1,4 @@
-"""The campaign's training script: a small Llama, in a plain loop under FSDP2 or in `Trainer`.
+"""A small Llama for the demo and bench/recovery, in a plain loop under FSDP2 or in `Trainer`.
 
 llama.py loop|trainer FOLDER STEPS SAVE_EVERY
 """
@@ -9,9 +9,10 @@ from pydoc_data.topics import topics
 
 import torch
 import torch.distributed as dist
+import transformers
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
-from transformers import LlamaConfig, LlamaForCausalLM, Trainer, TrainingArguments
+from transformers import LlamaConfig, LlamaForCausalLM
 
 from replayaudit.torch import Audit
 
@@ -20,7 +21,7 @@ TOKENS, ROWS = 32, 2
 
 def with_trainer(model: LlamaForCausalLM, text: torch.Tensor) -> None:
     rows = [{"input_ids": row, "labels": row} for row in text.unfold(0, TOKENS, TOKENS)[:1000]]
-    arguments = TrainingArguments(
+    arguments = transformers.TrainingArguments(
         folder,
         max_steps=steps,
         save_steps=save_every,
@@ -31,7 +32,7 @@ def with_trainer(model: LlamaForCausalLM, text: torch.Tensor) -> None:
         use_cpu=True,
         disable_tqdm=True,
     )
-    trainer = Trainer(model, arguments, train_dataset=rows)
+    trainer = transformers.Trainer(model, arguments, train_dataset=rows)
     trainer.train()
     trainer.save_model(f"{folder}/final")
 

@@ -11,7 +11,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-OUT = Path("out/demo-llama")
+OUT = Path("out/prove-llama")
 RUN = OUT / "drill-disks/runs/llama"
 #: The job's own launch command. Its hosts are v0 to v2, none of which trained.
 JOB = f"torchrun --standalone --nproc-per-node 3 -m replayaudit.standin {RUN}/job.json"
