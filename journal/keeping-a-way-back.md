@@ -16,8 +16,6 @@ A chip that joined before those still leaves only a proof, or an older checkpoin
 
 ## For a job with a log
 
-The library writes no log yet. The rest of this entry is from a version that did.
-
 **The problem.** `make check-promises SEED=740913` broke promise 118. A chip erred unseen in step 11, and was named in step 19. The job saved every four steps.
 It trained on to step 36 while the spares looked back. By then only the checkpoint of step 0 was left from before the error, and `supervise` exited with 1.
 

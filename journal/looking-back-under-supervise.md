@@ -1,8 +1,5 @@
 # Looking back: the command, the ledger and the supervisor
 
-**The library writes no log yet, and has no replayer.** So `look-back`, and `--look-back` and `--idle-replays` of `supervise`, are hidden from the help and absent from the manual. A job without a log [is proved instead](proving-a-way-on.md).
-The command's side is tested with mock replayers. `test-host` and the dashboard's view of a look back are left out, since neither could show anything. The figures below are from a version that had a log.
-
 **Problem.** After a naming every checkpoint was doubtful. `supervise` stopped with a spare unused, and with `--accept-doubtful` it could end with 0 on wrong weights.
 
 ## Replayers report, and the command decides
@@ -26,11 +23,11 @@ Progress goes into the ledger with the findings, at most every 5 s and in the en
 | None | Look back first, on the job's hosts; or when training ends | Neither alone. The first delays every restart, and the second could lose a month and outlast the log. So the job goes on at once, and is paused after 1,000 steps. That costs a long job one more restart |
 | One, which finds a difference | Believe it; wait for a second host; or borrow the job's | Borrow. One faulty replayer must not withdraw anything, and the job will most likely go back anyway |
 
-If the doubt cannot be ended, the job does what it did before there was a log: it goes back to a checkpoint in no doubt. Without one it trains on, since `verify` can still prove those steps, and the exit code is 1.
+If the doubt cannot be ended, [its steps are done again](proving-a-way-on.md). Only if that is too far back does the job train on, since `verify` can still prove those steps, and the exit code is then 1.
 
 ## What we had missed
 
-- The job's own note of a doubt did not name the chip, so it outlived the clearance. It does now.
+- The job's own note of a doubt did not name the chip, so it outlived the clearance. It does now. The library reads those notes too, so the service lists with each checkpoint the chips that are cleared in it.
 - A failed sample withdraws the rescue checkpoint, and `accept_doubtful` prefers an older one. Up to a sample's interval was done again for nothing, so `accept_replayable` takes the newest if replays could give it back.
 - A restarted supervisor whose job had nothing left to train would have exited with 0, since the doubt was not its own attempt's.
 - The first estimate of the time left needed results from two polls, so it stayed empty if the replayers stalled after one.
@@ -40,8 +37,11 @@ If the doubt cannot be ended, the job does what it did before there was a log: i
 Keeping the checkpoints nearest to ages 1, 2, 4 and so on fails, because what is wanted next has been deleted. So for each power of two the steps are cut into blocks, and the first checkpoint of the last two blocks stays.
 Whatever is wanted later is then kept now. The cost is disk: up to 11 checkpoints for a job that saves every 100 steps.
 
-## Not shown yet
+## Telling people
 
-No campaign of drawn faults has been run.
-The one restart that was timed, at a load of 60, took 27 s from the verdict to the first step, and an unaudited start 18 s. Of the 27, the old job took 6 s to end, and the supervisor under 1 s.
-In that run a replayer also took the weights of the very step with the error for others than the log's. The doubt stayed, and the job went back to before it. The cause is not known.
+The dashboard once worked out its four answers about an incident in JavaScript, and `status` had none. The service now words them, so both say the same.
+`status` stayed at 1 for ever after a recovery, since the newest checkpoint in doubt was still withdrawn. A doubt now counts only until a later attempt owes nothing to it.
+
+An export during a doubt gets a text file beside its weights. To hold the export back, or to rename it, would break the script that goes on to read it. A mark inside the audit's own note would be seen by no uploader.
+
+[A campaign](a-campaign-of-recoveries.md) has the results of drawn faults, and the time that a restart takes.

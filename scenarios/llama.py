@@ -27,7 +27,6 @@ def with_trainer(model: LlamaForCausalLM, text: torch.Tensor) -> None:
         save_steps=save_every,
         save_total_limit=2,
         per_device_train_batch_size=ROWS,
-        gradient_checkpointing=True,
         ddp_find_unused_parameters=False,
         use_cpu=True,
         disable_tqdm=True,
@@ -40,7 +39,6 @@ def with_trainer(model: LlamaForCausalLM, text: torch.Tensor) -> None:
 def in_a_loop(model: LlamaForCausalLM, text: torch.Tensor) -> None:
     dist.init_process_group("gloo")
     mesh = init_device_mesh("cpu", (dist.get_world_size(),))
-    model.gradient_checkpointing_enable(gradient_checkpointing_kwargs={"use_reentrant": False})
     for module in *model.model.layers, model:
         fully_shard(module, mesh=mesh)
     optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)

@@ -39,6 +39,8 @@ def draw(job: str, seed: int) -> Case:
     first_error = draws.randint(3, STEPS - 3)
     case = {"job": job, "seed": seed, "log": seed % 2 == 1, "spares": draws.randint(1, 3)}
     case["breaks"] = draws.randint(first_error + 1, STEPS - 1)
+    # Otherwise only the model's own operators, since an error in an update is nearly always seen.
+    case["anywhere"] = draws.random() < 0.15
     return case | {"first_error": 0 if seed % 10 == 1 else first_error}
 
 
@@ -92,6 +94,7 @@ def play(case: Case, folder: Path, service: str, right: dict[int, str]) -> Case:
     command, env = prepare(case, folder)
     env |= {"REPLAYAUDIT_SERVICE": service, "REPLAYAUDIT_SPOOL": str(folder / "spool")}
     env |= {"REPLAYAUDIT_REPLAY_LOG": "1"} if case["log"] else {}
+    env |= case.get("env", {})
     run, hosts = folder.name, [f"{folder.name}-h{n}" for n in range(RANKS + case["spares"])]
 
     def ask(*words: str) -> subprocess.CompletedProcess[str]:

@@ -42,13 +42,14 @@ class Chip(TorchDispatchMode):
         super().__init__()
         self._case, self._is_faulty, self._step = case, is_faulty, 0
         self._draws, self._calls = random.Random(case["faulty"]), Counter[str]()
-        self._target: tuple[str, int] | None = None
+        self._target: tuple[Any, ...] | None = None
 
     def begin(self, step: int) -> None:
         """Each operator of the step before is as likely a target as any other."""
         if step == self._case["first_error"] and self._calls:
             name = self._draws.choice(sorted(self._calls))
             self._target = name, self._draws.randint(1, self._calls[name])
+            self._target = tuple(self._case.get("target", self._target))
         self._step, self._calls = step, Counter()
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -60,7 +61,14 @@ class Chip(TorchDispatchMode):
         computes = func.namespace == "aten" and not func.is_view and "empty" not in name
         if not (self._is_faulty and computes and type(out) is torch.Tensor and out.is_cpu):
             return result
-        if out.is_floating_point() and out.numel() and name not in ("_unsafe_view", "set_"):
+        in_model = torch.is_grad_enabled() or torch._C._current_autograd_node() is not None
+        is_eligible = in_model or self._case.get("anywhere") or name == "mm"
+        if (
+            is_eligible
+            and out.is_floating_point()
+            and out.numel()
+            and name not in ("_unsafe_view", "set_")
+        ):
             self._calls[name] += 1
             with torch._C._DisableTorchDispatch():
                 self._strike(name, out.detach())
@@ -69,7 +77,7 @@ class Chip(TorchDispatchMode):
     def _strike(self, name: str, out: torch.Tensor) -> None:
         words, bits = out.view(WORDS[out.element_size()]), 8 * out.element_size()
         if self._target == (name, self._calls[name]):
-            self._target, bit = None, self._draws.randrange(bits)
+            self._target, bit = None, self._case.get("bit", self._draws.randrange(bits))
             place = tuple(map(self._draws.randrange, out.shape))
             words[place] ^= -(1 << bit) if bit == bits - 1 else 1 << bit
             say("error", step=self._step, operator=name, bit=bit)
