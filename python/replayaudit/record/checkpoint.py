@@ -179,8 +179,16 @@ def looks_whole(path: Path) -> bool:
 def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
     """Raises ValueError if the manifest is missing, damaged, or from a newer release."""
     try:
-        manifest = dict(json.loads((path / name).read_bytes()))
-    except (OSError, ValueError, TypeError) as error:
+        return parse_manifest(path, (path / name).read_bytes())
+    except OSError as error:
+        raise unusable(path, error) from error
+
+
+def parse_manifest(path: Path, text: bytes) -> dict[str, Any]:
+    """The same for what has been read in that folder."""
+    try:
+        manifest = dict(json.loads(text))
+    except (ValueError, TypeError) as error:
         raise unusable(path, error) from error
     if manifest.pop("digest", None) != _digest_of(manifest):
         raise unusable(path, "its manifest is damaged")

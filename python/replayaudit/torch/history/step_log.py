@@ -1,27 +1,30 @@
 """The step log: each rank's record of every step, from which other chips can prove them later.
 
 One log covers the steps from one checkpoint to the next, and is kept after both are deleted. The
-files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads them.
+files are in the run's folder, as trails/CHECKPOINT/RANK.json. In a large job that many files would
+hold up each save, so a block of ranks shares trails/CHECKPOINT/from-RANK.jsonl, with a line for
+each. ../verify reads them.
 """
 
-import base64
 import contextlib
 import logging
+import re
 import shlex
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.group.patterns import BLOCK_RANKS, from_block
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.record.screening import RACY
 from replayaudit.torch.capture.claim import StepClaim
+from replayaudit.torch.history import claim_summary
 from replayaudit.torch.history.proof_folder import finished_copies, original_of
 from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.screen.recomputation import Recomputation
@@ -35,6 +38,7 @@ NO_PROOF = "no proof can pass, since the job's backward pass is not deterministi
 MAX_LINKS = 100_000
 #: On shared storage, a folder that another host has just made may not show at once.
 _TRIES = 3
+_FILE = r"(?:from-)?(\d+)\.jsonl?"
 
 log = logging.getLogger("replayaudit")
 
@@ -49,8 +53,8 @@ class Entry:
 
     #: A hash of the gradient function's arguments and random state.
     batch: int
-    #: The values of its claim, packed.
-    claim: str
+    #: That of its claim. It is empty if the log is lost, or has `claim` instead.
+    summary: str
     #: `Recomputation.pack`, which chooses kernels. None if it is that of the entry before.
     recomputation: Any
     attempt: int = 0
@@ -60,14 +64,17 @@ class Entry:
     rates: int = 0
     #: The step's `Shed`, which is the same on all ranks. Older logs have none, and shed nothing.
     shed: int = 0
+    #: Only in an older log: all values of its claim, packed.
+    claim: str = ""
 
     @classmethod
     def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
-        values = base64.b64encode(np.array(claim.portable().values, np.int64).tobytes()).decode()
-        return cls(batch, values, recomputation.pack())
+        return cls(batch, claim_summary.summarize(claim), recomputation.pack())
 
-    def values(self) -> list[Any]:
-        return np.frombuffer(base64.b64decode(self.claim), np.int64).tolist()  # type: ignore[no-any-return]
+    def compare(self, own: StepClaim) -> claim_summary.Comparison:
+        if self.summary:
+            return claim_summary.compare(own, self.summary)
+        return claim_summary.compare_with_values(own, self.claim)
 
 
 @dataclass(slots=True)
@@ -118,13 +125,15 @@ class StepLog:
         )
 
     def write(self, world: World, name: str, small_state: int) -> None:
+        """All ranks call it."""
         text = checkpoint.manifest_text(
             world.lineage,
             previous=self.previous,
             began=self.began,
             chip=json_format.MessageToDict(self.chip),
             setup=self.setup,
-            entries=[vars(entry) for entry in self.entries],
+            rank=world.rank,
+            entries=[{k: v for k, v in vars(e).items() if k != "claim"} for e in self.entries],
             small_state=small_state,
             found_buckets=self.found_buckets,
             plans=self.plans,
@@ -137,7 +146,14 @@ class StepLog:
             arguments=vars(self.arguments),
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
-        self.unwritten[world.folder.path / "trails" / name / f"{world.rank}.json"] = text
+        logs, channel = world.folder.path / "trails" / name, world.side_channel
+        if channel.size <= BLOCK_RANKS:
+            self.unwritten[logs / f"{world.rank}.json"] = text
+        else:
+            lines = from_block(channel, text.replace(b"\n", b"") + b"\n", BLOCK_RANKS)
+            channel.barrier()
+            if lines:
+                self.unwritten[_block_of(logs, world.rank)] = b"".join(lines)
         self.write_the_rest()
 
     def write_the_rest(self) -> None:
@@ -156,20 +172,19 @@ class StepLog:
     @classmethod
     def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
         try:
-            kept: dict[str, Any] = checkpoint.read_manifest(
-                folder / "trails" / name, f"{rank}.json"
-            )
-        except ValueError as error:
-            cause, which = error.__cause__, f"rank {rank}'s step log for {name}"
-            if isinstance(cause, OSError) and not isinstance(cause, FileNotFoundError):
-                raise ValueError(f"{which} cannot be read: {cause}") from None
+            kept = _read(folder / "trails" / name, rank)
+        except (OSError, ValueError) as error:
+            which = f"rank {rank}'s step log for {name}"
+            if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
+                raise ValueError(f"{which} cannot be read: {error}") from None
             raise _LostError(f"{which} is missing or damaged") from None
-        if any("claim" not in each for each in kept["entries"]):
+        if any(each.keys().isdisjoint(("claim", "summary")) for each in kept["entries"]):
             raise ValueError(
                 f"the step log for {name} is of an older version; verify with that one"
             )
-        names = [each.name for each in fields(Entry)]  # An older version wrote others.
-        entries = [Entry(*(each.get(name, 0) for name in names)) for each in kept["entries"]]
+        # An older version wrote other fields.
+        absent: dict[str, Any] = {f.name: "" if f.type is str else 0 for f in fields(Entry)}
+        entries = [Entry(*(each.get(*pair) for pair in absent.items())) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
         # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
@@ -185,19 +200,38 @@ class StepLog:
         return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
 
 
+def _block_of(logs: Path, rank: int) -> Path:
+    return logs / f"from-{rank - rank % BLOCK_RANKS}.jsonl"
+
+
+def _read(logs: Path, rank: int) -> dict[str, Any]:
+    """Raises OSError or ValueError."""
+    with contextlib.suppress(FileNotFoundError):
+        return checkpoint.parse_manifest(logs, (logs / f"{rank}.json").read_bytes())
+    # Each line has its own digest, so damage to one costs no other rank its log.
+    mark = b'"rank": %d,' % rank
+    for line in (each for each in _block_of(logs, rank).read_bytes().split(b"\n") if mark in each):
+        if (kept := checkpoint.parse_manifest(logs, line))["rank"] == rank:
+            return kept
+    raise ValueError("its block lacks it")
+
+
 def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
     """If it is lost, a peer's tells its steps, and its own others of that attempt tell its chip."""
 
-    def first_of(pattern: str) -> StepLog | None:
-        for each in sorted(folder.glob(f"trails/{pattern}.json")):
+    def first_of(places: Iterable[tuple[str, int]]) -> StepLog | None:
+        for place in places:
             with contextlib.suppress(ValueError):
-                return StepLog.read(folder, each.parent.name, int(each.stem))
+                return StepLog.read(folder, *place)
         return None
 
     try:
         return StepLog.read(folder, name, rank)
     except _LostError:
-        own, peer = first_of(f"{name.rpartition('-')[0]}-*/{rank}"), first_of(f"{name}/*")
+        of_attempt = sorted(folder.glob(f"trails/{name.rpartition('-')[0]}-*"))
+        files = (re.fullmatch(_FILE, each.name) for each in sorted(folder.glob(f"trails/{name}/*")))
+        own = first_of((each.name, rank) for each in of_attempt)
+        peer = first_of((name, int(each[1])) for each in files if each)
         if not (own and peer):
             raise
     own.previous, own.began, own.lineage = peer.previous, peer.began, peer.lineage
