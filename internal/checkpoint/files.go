@@ -6,6 +6,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -138,24 +140,46 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 		return nil, err
 	}
 	stamps := make([]stamp, len(c.Files))
-	for i, f := range c.Files {
+	err := forEachFile(c.Files, func(i int, f *pb.File) error {
 		// The names come from the network, and must not lead out of the folder.
 		if !filepath.IsLocal(f.Name) || f.Name != filepath.Base(f.Name) {
-			return nil, fmt.Errorf("%q is not a plain file name", f.Name)
+			return fmt.Errorf("%q is not a plain file name", f.Name)
 		}
 		var st unix.Stat_t
 		err := unix.Lstat(locate(c.Path, f.Name), &st)
 		switch {
 		case err != nil:
-			return nil, explain(c, f.Name, err)
+			return explain(c, f.Name, err)
 		case st.Mode&unix.S_IFMT != unix.S_IFREG:
-			return nil, fmt.Errorf("%s is not a regular file", f.Name)
+			return fmt.Errorf("%s is not a regular file", f.Name)
 		case uint64(st.Size) != f.SizeBytes:
-			return nil, fmt.Errorf("%s has %d bytes, and had %d", f.Name, st.Size, f.SizeBytes)
+			return fmt.Errorf("%s has %d bytes, and had %d", f.Name, st.Size, f.SizeBytes)
 		}
 		stamps[i] = stamp{inode: st.Ino, changedNs: st.Ctim.Nano()}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return stamps, statListed(c)
+}
+
+// forEachFile returns the error of the first file that has one. It looks at many at once, since each look is a
+// round trip on shared storage, and a restart waits for thousands.
+func forEachFile[File any](files []File, look func(int, File) error) error {
+	const atOnce = 64
+	for from := 0; from < len(files); from += atOnce {
+		errs := make([]error, min(atOnce, len(files)-from))
+		var all sync.WaitGroup
+		for i := range errs {
+			all.Go(func() { errs[i] = look(from+i, files[from+i]) })
+		}
+		all.Wait()
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,9 +67,9 @@ func (l listing) uncertified(c *pb.Checkpoint) []string {
 
 // statListed checks that the files which only the manifest lists are there, at their sizes.
 func statListed(c *pb.Checkpoint) error {
-	l, total := readListing(c), int64(0)
+	l, total := readListing(c), new(atomic.Int64)
 	names := l.uncertified(c)
-	for _, name := range names {
+	err := forEachFile(names, func(_ int, name string) error {
 		if !filepath.IsLocal(name) {
 			return fmt.Errorf("its manifest lists %q, which is outside it", name)
 		}
@@ -79,12 +80,13 @@ func statListed(c *pb.Checkpoint) error {
 		if size, listed := l.Files[name][0].(float64); listed && float64(info.Size()) != size {
 			return fmt.Errorf("%s has %d bytes, and had %.0f", name, info.Size(), size)
 		}
-		total += info.Size()
+		total.Add(info.Size())
+		return nil
+	})
+	if err == nil && len(names) > 0 && l.SizeBytes > 0 && total.Load() != l.SizeBytes {
+		return fmt.Errorf("its files have %d bytes, and had %d", total.Load(), l.SizeBytes)
 	}
-	if len(names) > 0 && l.SizeBytes > 0 && total != l.SizeBytes {
-		return fmt.Errorf("its files have %d bytes, and had %d", total, l.SizeBytes)
-	}
-	return nil
+	return err
 }
 
 // FullyHashed reports whether Verify reads all of c's files. Of the others it checks only the size.
