@@ -20,7 +20,8 @@ def test_a_job_with_inner_ranks_names_its_chip_restarts_and_accounts_for_its_tim
     rows = list(map(json.loads, output_of("table.py", tmp_path / "record").splitlines()))
     plain, audited, restart = (row for row in rows if "phase" not in row)
     assert (audited["named"], audited["steps_to_verdict"]) == (["h2/cpu0"], 0)
-    assert restart["from_step"] in (10, 12)  # If a sample finds the fault, 12 is withdrawn.
+    # A fault in a sampled step withdraws the checkpoints since the sample before it.
+    assert restart["from_step"] in (5, 10, 12)
     assert (restart["to_step"], restart["weights"]) == (15, plain["weights"])
 
     phases = {row["phase"]: row for row in rows if row["job"] == "audited" and "phase" in row}
