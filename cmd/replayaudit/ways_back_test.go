@@ -151,7 +151,8 @@ func TestAJobWithoutALogBeginsAgainUnlessThatIsTooFarBack(t *testing.T) {
 	r.screenBetweenSamples()
 	r.name(2)
 	expect(t, r.superviseWith("s0", "--redo-at-most 49"), exitFinding, "from step 50 to step 0", "--redo-at-most")
-	background(t, strings.Fields(r.superviseWith("s0", "--redo-at-most 50"))...)
+	withoutTheNamedHost := strings.Replace(r.superviseWith("s0", "--redo-at-most 50"), "h2,", "", 1)
+	background(t, strings.Fields(withoutTheNamedHost)...)
 	r.awaitStarts("from-scratch;")
 }
 

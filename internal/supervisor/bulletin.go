@@ -67,7 +67,8 @@ func (b *bulletin) keepUp(ctx context.Context) {
 // openBulletin returns the function that takes it down.
 func (c *Config) openBulletin() (end func()) {
 	c.bulletin = &bulletin{changed: make(chan struct{}, 1)}
-	c.bulletin.news.MostRedone, c.bulletin.news.Verifies = c.MostRedone, c.Verify != nil
+	news := &c.bulletin.news
+	news.MostRedone, news.Verifies, news.Spares = c.MostRedone, c.Verify != nil, uint32(len(c.Hosts)-c.Need)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() { c.bulletin.keepUp(ctx); close(done) }()

@@ -69,7 +69,8 @@ func (c Config) mayBeginAgain(now standing, s start) bool {
 			return true
 		}
 	}
-	return now.doubt.ErredAt != nil
+	_, trainingBegan, _ := notes.ReadNewestLaunch(folder) // A person may have taken the named host out of Hosts.
+	return now.doubt.ErredAt != nil || now.lastNamedIn >= max(trainingBegan, 1)
 }
 
 // secondsPerStep is the job's pace between its newest checkpoints, or 0 if they do not show it.
