@@ -26,7 +26,7 @@ from typing import Any
 from tests.support.service import BINARY, running_service
 
 ROOT = Path(__file__).resolve().parents[2]
-STEPS, SAVE_EVERY, RANKS, LIMIT_S = 12, 4, 3, 900
+STEPS, SAVE_EVERY, RANKS, LIMIT_S = 9, 3, 3, 900
 TORCH = "torch._dynamo", "torch.distributed.fsdp", "torch.distributed.checkpoint"
 LLAMA = *TORCH, "transformers.models.llama.modeling_llama"
 TITAN = *TORCH, "torch.distributed.pipelining", "torch.utils.tensorboard", "datasets"
@@ -36,7 +36,7 @@ Case = dict[str, Any]
 
 def draw(job: str, seed: int) -> Case:
     draws = random.Random(f"{job} {seed}")
-    first_error = draws.randint(3, STEPS - 3)
+    first_error = draws.randint(3, STEPS - 2)
     case = {"job": job, "seed": seed, "log": seed % 2 == 1, "spares": draws.randint(1, 3)}
     case["breaks"] = draws.randint(first_error + 1, STEPS - 1)
     # Otherwise only the model's own operators, since an error in an update is nearly always seen.
@@ -56,6 +56,7 @@ def prepare(case: Case, folder: Path) -> tuple[list[str], dict[str, str]]:
         texts = (json.dumps({"text": f"{n} squared is {n * n}"}) for n in range(1000))
         (folder / "texts.jsonl").write_text("\n".join(texts))
         recipe = {"training.steps": STEPS, "checkpointer.interval": SAVE_EVERY}
+        recipe["training.num_tokens_per_train_step"] = 64 * RANKS  # one micro-batch
         env |= {"TEXTS": str(folder / "texts.jsonl"), "RECIPE": json.dumps(recipe)}
         env["PYTHONPATH"] = str(ROOT / ".venv-frameworks")
         env["TORCHDYNAMO_DISABLE"] = "1"  # The faulty chip cannot reach into a compiled kernel.

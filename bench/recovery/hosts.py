@@ -6,6 +6,7 @@ The case's faulty host flips one bit of one operator's result, and from a later 
 matrix product wrong. Its chip is a dispatch mode beneath the audit's, and knows nothing of that.
 """
 
+import contextlib
 import hashlib
 import importlib
 import json
@@ -38,9 +39,9 @@ def say(what: str, **fields: Any) -> None:
 
 
 class Chip(TorchDispatchMode):
-    def __init__(self, case: dict[str, Any], is_faulty: bool) -> None:
+    def __init__(self, case: dict[str, Any]) -> None:
         super().__init__()
-        self._case, self._is_faulty, self._step = case, is_faulty, 0
+        self._case, self._step = case, 0
         self._draws, self._calls = random.Random(case["faulty"]), Counter[str]()
         self._target: tuple[Any, ...] | None = None
 
@@ -59,7 +60,7 @@ class Chip(TorchDispatchMode):
         out = result[0] if isinstance(result, tuple | list) and result else result
         name = func._opname
         computes = func.namespace == "aten" and not func.is_view and "empty" not in name
-        if not (self._is_faulty and computes and type(out) is torch.Tensor and out.is_cpu):
+        if not (computes and type(out) is torch.Tensor and out.is_cpu):
             return result
         in_model = torch.is_grad_enabled() or torch._C._current_autograd_node() is not None
         is_eligible = in_model or self._case.get("anywhere") or name == "mm"
@@ -96,7 +97,7 @@ def run_rank(case: dict[str, Any], rank: int, hosts: list[str], listener: socket
         _store = dist.TCPStore(
             address, port, None, True, wait_for_workers=False, master_listen_fd=fd
         )
-    chip, optimizers = Chip(case, hosts[rank] == case["faulty"]), list[torch.optim.Optimizer]()
+    chip, optimizers = Chip(case), list[torch.optim.Optimizer]()
     build = torch.optim.Optimizer.__init__
 
     def note_optimizer(optimizer: torch.optim.Optimizer, *args: Any, **options: Any) -> None:
@@ -114,7 +115,7 @@ def run_rank(case: dict[str, Any], rank: int, hosts: list[str], listener: socket
 
     torch.optim.Optimizer.__init__ = note_optimizer
     register_optimizer_step_post_hook(note_step)
-    with chip:
+    with chip if hosts[rank] == case["faulty"] else contextlib.nullcontext():
         if hosts[rank]:
             os.environ["REPLAYAUDIT_HOST"] = hosts[rank]
         if hosts[rank] and case["job"] != "loop":
