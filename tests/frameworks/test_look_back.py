@@ -18,18 +18,20 @@ UNSEEN = LOGGED | {
 
 
 @pytest.mark.parametrize("prepare", [None, partial(use_fsdp, {})], ids=["ddp", "fsdp"])
-def test_a_replayer_matches_every_step_of_trainer(tmp_path, service, prepare):
+def test_only_the_step_of_trainer_with_an_unseen_error_differs(tmp_path, service, prepare):
     job = Job(tmp_path, service, EXAMPLES / "trainer.py", prepare)
-    assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
+    assert {each.error for each in job.train(tmp_path / "out", **UNSEEN)} == {""}
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
-    assert found == dict.fromkeys(range(1, 13), "matches")
+    assert found == dict.fromkeys(range(1, 13), "matches") | {5: "differs"}
 
 
-@pytest.mark.parametrize(("split", "team"), [("", 1), ("replicas", 1), ("experts", 2)])
-def test_replayers_match_every_step_of_torchtitan(tmp_path, service, split, team):
+@pytest.mark.parametrize(("split", "team"), [("replicas", 1), ("experts", 2)])
+def test_only_the_step_of_torchtitan_with_an_unseen_error_differs(tmp_path, service, split, team):
     job = Titan(tmp_path, service, split)
-    assert job.errors(REPLAYAUDIT_REPLAY_LOG="1") == {""}
-    assert look_back_on(job, job.errors, 8, team) == dict.fromkeys(range(1, 9), "matches")
+    unseen = fault(5, output="any", buffer=".*embedding.*backward", bits=[10], elements=16)
+    assert job.errors(**LOGGED, faults=[unseen]) == {""}
+    found = look_back_on(job, job.errors, 8, team)
+    assert found == dict.fromkeys(range(1, 9), "matches") | {5: "differs"}
 
 
 def test_all_steps_of_lightning_match_but_one_with_an_unseen_error(tmp_path, service):

@@ -26,7 +26,7 @@ def job(me, parallel, steps, faults=(), twist=""):
 
     `faults` are (host, operator, step). Each flips a lowest bit in that operator's results.
     """
-    spoil(faults, bit=0)
+    spoil(faults or [("nobody", "aten::tanh_backward", 0)], bit=0)  # A replayer has those kernels.
     layers = [
         nn.Linear(32, 301),
         nn.GELU(),

@@ -3,11 +3,13 @@ read was logged."""
 
 import argparse
 import collections
+import os
 import statistics
 import time
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 
 from tests.torch.logged_jobs import findings, replay, spoil
@@ -44,20 +46,24 @@ def leaves_much(me, faults, length):
     model = DDP(Leaving(), broadcast_buffers=False)
     total, long, window, took = 0.0, [0.0] * length, collections.deque(maxlen=2), 0.0
 
-    def gradient(rows):
+    clock = time.perf_counter
+
+    def gradient(rows, notes):
         nonlocal total, took
-        began = time.perf_counter()
+        began = clock()
         model(rows).square().mean().backward()
         if not me.audit.replaying:
             total += rows.tan().double().sum().item()
         long.append(rows.atan().double().sum().item())
         window.append(rows.asinh())
-        took = time.perf_counter() - began
+        notes["for the loop"] = rows.cosh()
+        dist.broadcast(rows.expm1(), 1)
+        took = clock() - began
         return rows.sin()
 
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
-    for rows in me.steps(model, optimizer, 10, **LOGGED):
-        me.gradient(gradient, rows)
+    for rows in me.steps(model, optimizer, 12, **LOGGED):
+        me.gradient(gradient, rows, {})
         optimizer.step()
         optimizer.zero_grad()
         model.module.counts.zero_()
@@ -65,10 +71,10 @@ def leaves_much(me, faults, length):
 
 @pytest.mark.parametrize("length", [0, 5000], ids=["short list", "list too long to log"])
 def test_an_error_in_anything_that_a_step_leaves_keeps_it_from_matching(tmp_path, length):
-    tensors = {2: "histc", 3: "cos", 4: "sinh", 5: "sin", 6: "asinh"}
+    tensors = {2: "histc", 3: "cos", 4: "sinh", 5: "sin", 6: "asinh", 11: "cosh", 12: "expm1"}
     numbers = {8: "tan", 9: "atan"}
     faults = [("h1", f"aten::{name}", step) for step, name in (tensors | numbers).items()]
-    found = looked_back(tmp_path, leaves_much, length, faults=faults, stretches=[(1, 0, 10)])
+    found = looked_back(tmp_path, leaves_much, length, faults=faults, stretches=[(1, 0, 12)])
     assert [step for step, each in found.items() if each == "matches"] == [1, 7, 10]
     assert all((found[step] == "differs") == (not length) for step in tensors)
     assert all(found[step].startswith("its replay differs, but") for step in numbers)
@@ -105,11 +111,20 @@ def test_a_wrong_table_that_no_step_made_is_not_taken_from_the_log(tmp_path, mad
     assert set(found.values()) == {"matches"}
 
 
+def six():
+    return 6
+
+
+def seven():
+    return 7
+
+
 def reads_a_limit(me, _, kept_in, steps=STEPS):
     """The limit matters only to one batch of rank 1's, so every control matches."""
     model = DDP(mlp())
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     schedule = torch.optim.lr_scheduler.ConstantLR(optimizer, 1)
+    function = six
     limit, settings, options, tensor = 0, {"limit": [0]}, argparse.Namespace(), torch.zeros(())
     read = {
         "a variable": lambda: limit,
@@ -117,6 +132,9 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         "a namespace": lambda: options.limit,
         "a tensor": lambda: int(tensor),
         "a scheduler": lambda: 6 + schedule.last_epoch,
+        "the environment": lambda: int(os.environ["LIMIT"]),
+        "a function": lambda: function(),
+        "a hook": lambda: None,
     }[kept_in]
 
     def gradient(rows):
@@ -126,6 +144,11 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         done = schedule.last_epoch
         limit = settings["limit"][0] = options.limit = 6 + done // 4
         tensor.fill_(limit)
+        os.environ["LIMIT"], function = str(limit), (six, seven)[done // 4]
+        if (kept_in, done) == ("a hook", 4):
+            model.module.register_forward_hook(
+                lambda *call: call[2][:7] if len(call[2]) > 7 else None
+            )
         me.gradient(gradient, rows if (done, me.rank) == (5, 1) else rows[:6])
         optimizer.step()
         optimizer.zero_grad()
@@ -143,9 +166,11 @@ def test_a_variable_that_a_restarted_job_never_changes_has_that_jobs_value(tmp_p
     assert found == dict.fromkeys(range(5, 9), "matches")
 
 
-def test_a_step_that_reads_a_librarys_object_is_not_called_wrong(tmp_path):
-    unlogged = {6: "its replay differs, but the log lacks the variable schedule"}
-    assert looked_back(tmp_path, reads_a_limit, "a scheduler") == ALL_MATCH | unlogged
+@pytest.mark.parametrize("kept_in", ["a scheduler", "the environment", "a function", "a hook"])
+def test_a_step_that_reads_what_the_log_lacks_is_not_called_wrong(tmp_path, kept_in):
+    found = looked_back(tmp_path, reads_a_limit, kept_in)
+    assert found.pop(6).startswith("its replay differs, but the log lacks")
+    assert set(found.values()) == {"matches"}
 
 
 def writes_elsewhere(me, _):

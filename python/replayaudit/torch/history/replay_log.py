@@ -7,7 +7,6 @@ reads it. log_files.py has the format.
 """
 
 import contextlib
-import inspect
 import json
 import logging
 import os
@@ -33,7 +32,7 @@ from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
-from replayaudit.torch.capture.transcript import Transcript
+from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
@@ -42,7 +41,7 @@ from replayaudit.torch.history.log_writer import SHARE_OF_SPACE, LogWriter, Slic
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
-from replayaudit.torch.history.variables import ScriptVariables
+from replayaudit.torch.history.variables import ScriptVariables, name_of
 from replayaudit.torch.internals import alone
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import Fingerprint, combine, fingerprints, local
@@ -241,6 +240,7 @@ class ReplayLog:
         step.details["made"] = [at for at, each in enumerate(step.given) if int(each) in made]
         self._made = new | (made & left)
         step.details["began with"] = transcript.leftovers.beginnings()
+        step.details["path"] = path_of(run.recorder.claim)
         step.details["is rerun"] = transcript.is_rerun
         step.details["for replicas"] = transcript.after_sums.for_replicas()
         step.details["partners"] = sorted(transcript.partners)
@@ -441,12 +441,6 @@ def left_by_a_run(
     unshared = (getattr(each, "main_grad", each.grad) for each in weights.unshared)
     kept = (each for each in unshared if each is not None)
     return list(map(local, kept)), list(map(local, state.gradients() if with_gradients else ()))
-
-
-def name_of(function: Any) -> str:
-    """Tells the functions of a script apart."""
-    code = getattr(inspect.unwrap(getattr(function, "func", function)), "__code__", None)
-    return f"{code.co_qualname}:{code.co_firstlineno}" if code else type(function).__qualname__
 
 
 def scalers_of(state: State) -> list[GradScaler]:

@@ -6,12 +6,16 @@ and the tensors that autograd follows.
 """
 
 import dataclasses
+import inspect
 from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
+from enum import Enum
+from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
+import torch
 from torch import Tensor
 from torch.nn.parallel import DistributedDataParallel
 
@@ -25,6 +29,7 @@ from replayaudit.torch.capture.leftovers import (
     Value,
     left_by_a_run,
 )
+from replayaudit.torch.kernels.fingerprint import tensors_in
 from replayaudit.torch.kernels.parcel import has_memory
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.script import (
@@ -42,7 +47,6 @@ _CONTAINERS = frozenset([*_SEQUENCES.values(), *_DICTS])
 #: A variable's items beyond so many are left out, as those of a data set.
 _MAX_TOTAL_ITEMS = 4096
 _MAX_ARRAY_BYTES = 1 << 14
-_LEFT_OUT = ["left out"]
 
 
 class Binding(NamedTuple):
@@ -91,7 +95,7 @@ class Packed:
             if len(value) <= MAX_ITEMS and all(type(key) in NUMBERS for key in list(value)):
                 return ["dict", [[k, self._pack(v, depth + 1)] for k, v in list(value.items())]]
         self.left_out.append(value)
-        return _LEFT_OUT
+        return ["left out", _label(value)]
 
 
 def unpacked(form: Any, own: Any, tensor_for: Callable[[int], Tensor | None]) -> Any:
@@ -178,7 +182,7 @@ class ScriptVariables:
             if not (first and first.is_like(now)):
                 self._first[name] = None
                 logged[name] = [now.form, keep([each.detach() for each in now.tensors])]
-            elif not (binding.is_in_a_module or now.form is _LEFT_OUT):
+            elif not binding.is_in_a_module:
                 logged[name] = [now.form, None]
         return logged
 
@@ -192,16 +196,20 @@ class ScriptVariables:
         return Binding(spaces[int(place)], key, False) if fits else None
 
     def left(self, gradient: Gradient, with_result: bool) -> dict[Place, Value]:
-        """As `Gradient.left`, but without what only a walk finds, which is too slow for every step.
+        """As `Gradient.left`, with the arguments, and without what only a walk finds.
 
-        A replayer makes sure that the step wrote none of that.
+        That is too slow for every step, so a replayer makes sure that the step wrote none of it.
         """
         added = (
             (f"{name} from {at}", each[length + at :][:MAX_ITEMS])
             for name, each, length in self._long
             for at in range(0, len(each) - length, MAX_ITEMS)
         )
-        results = gradient.results[-1:] if with_result else ()
+        args, kwargs = gradient.call
+        given = {f"argument {name}": each for name, each in (*enumerate(args), *kwargs.items())}
+        leaves = (t for t in tensors_in(internals.tree_leaves(given)) if t.is_leaf)
+        given["arguments' gradients"] = [t.grad for t in leaves if t.requires_grad]
+        results = [given, *(gradient.results[-1:] if with_result else ())]
         return left_by_a_run(self._state, results, [*gradient.snapshot.variables(), *added])
 
     def _in_modules(self) -> Iterator[tuple[str, Binding]]:
@@ -210,6 +218,23 @@ class ScriptVariables:
                 kind = type(space[key])
                 if kind in _CONTAINERS or (kind is Tensor and space[key].requires_grad):
                     yield f"m{place} {key}", Binding(space, key, True)
+
+
+def name_of(function: Any) -> str:
+    """Tells the functions of a script apart."""
+    code = getattr(inspect.unwrap(getattr(function, "func", function)), "__code__", None)
+    return f"{code.co_qualname}:{code.co_firstlineno}" if code else type(function).__qualname__
+
+
+def _label(value: Any) -> str:
+    """Changes if a variable is bound to another function or constant. It runs no script's code."""
+    if isinstance(value, Enum):
+        return value.name
+    if isinstance(value, FunctionType | MethodType):
+        return name_of(value)
+    if isinstance(value, BuiltinFunctionType | type):
+        return value.__name__
+    return str(value) if isinstance(value, torch.dtype | range | slice) else ""
 
 
 def is_record(value: Any) -> bool:

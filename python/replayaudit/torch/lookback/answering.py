@@ -14,7 +14,7 @@ from torch import Tensor
 
 from replayaudit.torch import internals
 from replayaudit.torch.capture.collectives import Collective
-from replayaudit.torch.capture.transcript import Outcome, Transcript, form_of
+from replayaudit.torch.capture.transcript import Outcome, Transcript, form_of, is_left_out
 from replayaudit.torch.history.logged_weights import LoggedWeights
 from replayaudit.torch.history.replay_log import left_by_a_run
 from replayaudit.torch.internals import alone
@@ -57,7 +57,7 @@ class Answering(Transcript):
 
     def launch(self, call: Collective, launch: Callable[[], Any]) -> Any:
         with internals.unwatched():
-            for each in call.sent if call.pattern != "broadcast" else ():
+            for each in () if is_left_out(call) else call.sent:
                 if self._has_unknowns and (_is_unknown(each) or self._is_mixed(call, each)):
                     self._unknown.add(self._count)
                 elif self._keeps_buckets and call.scale and internals.in_backward():
@@ -65,7 +65,7 @@ class Answering(Transcript):
                 self._count += 1
         if call.pattern == "gather" and (parameters := alone.weights_being_gathered()):
             self._pose.answer = partial(self._gather, parameters, call.received[0])
-        elif self.has_sums or (self.is_answered(call) and not self._is_followed(call)):
+        elif call.pattern == "broadcast" or self.has_sums or (self.is_answered(call) and not self._is_followed(call)):  # A control may have got what this rank would send.
             if logged := self._logged[form_of(call, call.received)]:
                 self._pose.answer = partial(_fill, call.received, logged.popleft())
         elif call.scale and call.size > 1:
@@ -81,9 +81,11 @@ class Answering(Transcript):
         claimed, got = self._record.outcome, self.outcome
         if not self._weights.is_shard_of(self._record.places):  # A control's may be shorter.
             got = got._replace(summed=claimed.summed)
-        places = [place for place, each in enumerate(got.sent) if not _is_gather(each)]
+        is_control = self._record.rank != self._pose.rank
+        apart = "gather", "broadcast" if is_control else "gather"
+        places = [place for place, (form, _) in enumerate(got.sent) if form.split()[1] not in apart]
         mine = [got.sent[place] for place in places if place not in self._unknown]
-        theirs = [each for each in claimed.sent if not _is_gather(each)]
+        theirs = [each for each in claimed.sent if each[0].split()[1] not in apart]
         if [form for form, _ in theirs] == [got.sent[place][0] for place in places]:
             pairs = zip(places, theirs, strict=True)
             theirs = [each for place, each in pairs if place not in self._unknown]

@@ -41,6 +41,11 @@ _HARMLESS: Any = (
     *(bytes, complex, frozenset, range, slice, Enum, PurePath, logging.Logger, GradScaler),
     *(torch.dtype, torch.device, torch.Size, dist.ProcessGroup, dist.DeviceMesh, *GENERATORS),
 )
+#: Code that uses one of these names may read a clock, a file or the environment.
+_OUTSIDE = (
+    *("time", "time_ns", "monotonic", "perf_counter", "now", "environ", "getenv"),
+    *("open", "read_text", "read_bytes", "exists", "globals"),
+)
 
 
 def unlogged_read(
@@ -77,7 +82,7 @@ def unlogged_read(
         for name, value in ((name, vars(module)[name]) for name in sorted(names)):
             if not (is_variable(value) or all(map(is_known, Packed(value).left_out))):
                 return f"{prefix}{name}"
-    return ""
+    return (name := snapshot.names_any(_OUTSIDE)) and f"what `{name}` gave"
 
 
 def uncompared_write(
@@ -90,6 +95,7 @@ def uncompared_write(
     known = set(map(_identity, compared))
     changed = [each for each in changes() if not each.in_place]
     values = [each for change in changed for each in _values_in(change.value)]
+    values += _values_in(gradient.results)
     unseen = {_identity(each) for each in values} - known
     if any(_identity(each) not in known for each in gradient.snapshot.changed_tensors()):
         return "a weight, or a large tensor, that it writes in place"

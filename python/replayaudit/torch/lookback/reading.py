@@ -45,6 +45,7 @@ T = TypeVar("T")
 class Record(NamedTuple):
     """One rank's step, but for the weights. replay_log.py shows what the details are."""
 
+    rank: int
     step: int
     details: dict[str, Any]
     tensors: list[Tensor]
@@ -197,7 +198,7 @@ class AttemptLog:
         others = (each for each in self.peers_of(rank) if frames[each].held != held)
         if any(same_shards(places, self.places(each)) for each in others):
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
-        return Record(step, details, tensors, outcome, places, held, list(map(int, given)))
+        return Record(rank, step, details, tensors, outcome, places, held, list(map(int, given)))
 
     @_from_either_copy
     def check_after_sums(self, rank: int, step: int) -> None:

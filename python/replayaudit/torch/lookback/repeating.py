@@ -8,10 +8,11 @@ from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.torch.capture.leftovers import Place, Value
-from replayaudit.torch.capture.transcript import Outcome
+from replayaudit.torch.capture.transcript import Outcome, path_of
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.history.logged_weights import LoggedWeights
-from replayaudit.torch.history.replay_log import name_of
+from replayaudit.torch.history.replay_log import NO_FUNCTION
+from replayaudit.torch.history.variables import name_of
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.answering import Answering
 from replayaudit.torch.lookback.beyond_the_log import uncompared_write, unlogged_read
@@ -53,6 +54,8 @@ class _Replay(NamedTuple):
     #: Something that the step may have read, and the log lacks. And the same for what it left.
     unlogged: str
     uncompared: str
+    #: Whether it compiled a graph, whose kernels are then missing from its path.
+    has_compiled: bool
 
 
 class Repeater:
@@ -85,7 +88,10 @@ class Repeater:
         team, has_ddp = self._pose.team, bool(self._state.ddps)
         replay = self._replay(log, rank, step, keeps_buckets=False)
         alike = replay.claimed[:2] == replay.got[:2]
-        if keeps_buckets := any(team.gather(has_ddp and alike and _sent_otherwise(replay))):
+        keeps_buckets = has_ddp and alike and replay.claimed.sent != replay.got.sent
+        if any(
+            team.gather(keeps_buckets or (replay.has_compiled and replay.claimed != replay.got))
+        ):
             replay = self._replay(log, rank, step, keeps_buckets)
         if any(team.gather(bool(self._left_otherwise(replay) - replay.tensors))):
             more = [self._replay(log, rank, step, keeps_buckets) for _ in range(2)]
@@ -128,6 +134,8 @@ class Repeater:
                 raise LogError(f"in step {step}, other ranks exchanged activations than usual")
             shards = log.shards(ranks[team.seat], step, self._weights)
             self._vouched = Vouched(log, ranks[team.seat], step, self._shared)
+            if "variables" not in self._vouched.record.details:
+                raise LogError(NO_FUNCTION)
             self._setting.begin_step(self._vouched, shards)
         record, state, held = self._vouched.record, self._state, Held()
         details = record.details
@@ -142,8 +150,8 @@ class Repeater:
                 args, kwargs = self._setting.begin_micro_batch(self._vouched, logged, like)
                 if name_of(function) != logged["function"]:
                     self.unlogged = f"the function {logged['function']}"
+                gradient.add(function, (args, kwargs))
                 if not place:
-                    gradient.add(function, (args, kwargs))
                     found = self._setting.variables.begin_step(gradient.snapshot)
                     unlike, changes = variable_unlike(record, found), gradient.snapshot.mark()
                     learned = Recomputation.unpack(details["recomputation"])
@@ -152,7 +160,7 @@ class Repeater:
                 runner.note_leftovers(gradient, counts=False)
                 gradient.results.append(function(*args, **kwargs))
                 runner.note_leftovers(gradient, counts=True, returned=True)
-        gradient.note_writes()
+                gradient.note_writes()
         gradient.close()
         run.recorder.resolve()
         runner.end_step()
@@ -163,11 +171,13 @@ class Repeater:
                 raise RanOtherwiseError(f"this replayer raised an alarm in step {step}: {alarm}")
         if answering.leftovers.beginnings() != details["began with"]:
             unlike = unlike or "a value that a module or a variable began with"
+        if path_of(run.recorder.claim) != details["path"]:
+            unlike = unlike or "the reason why the job ran other operators or kernels"
         unlogged = self.unlogged or unlike
         unlogged = unlogged or unlogged_read(state, function, gradient.snapshot, found)
         tensors = {place[0] for place, each in self._looked_at if isinstance(each, Tensor)}
         uncompared = uncompared_write(gradient, changes, [each for _, each in self._looked_at])
-        return _Replay(claimed, got, tensors, unlogged, uncompared)
+        return _Replay(claimed, got, tensors, unlogged, uncompared, run.compiled)
 
     def _micro_batches(self, details: dict[str, Any]) -> Iterator[tuple[dict[str, Any], Example]]:
         """Each logged one, and the script's own that it is like. `drawn` takes those between."""
@@ -193,10 +203,6 @@ class Repeater:
     def _without_timers(self, outcome: Outcome, replay: _Replay) -> Outcome:
         timers = self._timers - replay.tensors
         return outcome._replace(left={n: v for n, v in outcome.left.items() if n not in timers})
-
-
-def _sent_otherwise(replay: _Replay) -> bool:
-    return replay.claimed.sent != replay.got.sent
 
 
 def _timers_in(replays: list[_Replay]) -> set[str]:

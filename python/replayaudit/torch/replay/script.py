@@ -202,6 +202,10 @@ class Snapshot:
         """Whether it has looked into that object."""
         return id(value) in self._seen
 
+    def names_any(self, names: Iterable[str]) -> str:
+        """One of these that the code which it has followed uses, or ""."""
+        return min(self._names.intersection(names), default="")
+
     def changed_tensors(self) -> list[Tensor]:
         """Those that differ from their copies, or have none and were written by an operator."""
         watched = zip(self._watched.values(), self._versions, strict=True)
