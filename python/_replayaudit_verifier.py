@@ -7,16 +7,48 @@ by then, which is why this module stands alone. replayaudit/view.c sends other p
 """
 
 import contextlib
+import functools
+import importlib.util
 import json
 import os
 import shutil
 import signal
 import sys
+from collections.abc import Callable
+from importlib.machinery import ModuleSpec
 from pathlib import Path
+from types import ModuleType
 
 _CAP_SYS_ADMIN = 21
 #: The signals that a process ignored on its way into a view. Go's runtime forgets most of them.
 _IGNORED = "_REPLAYAUDIT_IGNORED"
+
+
+class _BeforeGroups:
+    """Has a replayer import the audit, and so take its rank, before its script makes any group.
+
+    The script may import it only later. A launcher, which must not pose as a rank, makes no group.
+    """
+
+    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+        if name != "torch.distributed.distributed_c10d":
+            return None
+        sys.meta_path.remove(self)
+        if (spec := importlib.util.find_spec(name)) and spec.loader:
+            vars(spec.loader)["exec_module"] = functools.partial(_wrap, spec.loader.exec_module)
+        return spec
+
+
+def _wrap(load: Callable[[ModuleType], None], c10d: ModuleType) -> None:
+    load(c10d)
+
+    @functools.wraps(start := c10d.init_process_group)
+    def posing(*args: object, **kwargs: object) -> object:
+        if "replayaudit.torch" not in sys.modules:
+            importlib.import_module("replayaudit.torch")
+        return start(*args, **kwargs)
+
+    vars(c10d)["init_process_group"] = posing
 
 
 def enter() -> None:
@@ -25,6 +57,8 @@ def enter() -> None:
         if is_in_a_view():
             for number in os.environ.pop(_IGNORED, "").split():
                 signal.signal(int(number), signal.SIG_IGN)
+            if os.environ.get("REPLAYAUDIT_LOOK_BACK"):
+                sys.meta_path.insert(0, _BeforeGroups())
             return
         problem = (
             "Have its command pass REPLAYAUDIT_VERIFY on to every worker, "

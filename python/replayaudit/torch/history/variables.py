@@ -7,6 +7,7 @@ and the tensors that autograd follows.
 
 import dataclasses
 import inspect
+import json
 from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
@@ -66,6 +67,9 @@ class Packed:
         self.form = self._pack(value, 0)
         self._versions = list(map(internals.version_of, self.tensors))
 
+    def has_form(self, logged: Any) -> bool:
+        return json.dumps(logged) == json.dumps(self.form)
+
     def is_like(self, other: "Packed") -> bool:
         """It reads no tensor, and so takes one that is new or was written to have changed."""
         mine, theirs = ((p.form, list(map(id, p.tensors)), p._versions) for p in (self, other))
@@ -120,6 +124,7 @@ def unpacked(form: Any, own: Any, tensor_for: Callable[[int], Tensor | None]) ->
         case ["dict", pairs]:
             own = own if type(own) in _DICTS else {}
             items = {key: unpacked(each, own.get(key), tensor_for) for key, each in pairs}
+            items = {k: items[k] for k, each in pairs if each is None or items[k] is not None}
             own.clear()
             (OrderedDict if type(own) is OrderedDict else dict).update(own, items)
         case [kind, length, last] if kind in _SEQUENCES:

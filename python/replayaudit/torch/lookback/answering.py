@@ -63,9 +63,11 @@ class Answering(Transcript):
                 elif self._keeps_buckets and call.scale and internals.in_backward():
                     self._buckets[self._count] = each.detach().clone()
                 self._count += 1
+        may_be_logged = self.is_answered(call) and not self._is_followed(call)
+        may_be_logged |= call.pattern == "broadcast"  # A control may have got what this rank sends.
         if call.pattern == "gather" and (parameters := alone.weights_being_gathered()):
             self._pose.answer = partial(self._gather, parameters, call.received[0])
-        elif call.pattern == "broadcast" or self.has_sums or (self.is_answered(call) and not self._is_followed(call)):  # A control may have got what this rank would send.
+        elif may_be_logged or self.has_sums:
             if logged := self._logged[form_of(call, call.received)]:
                 self._pose.answer = partial(_fill, call.received, logged.popleft())
         elif call.scale and call.size > 1:
@@ -81,11 +83,9 @@ class Answering(Transcript):
         claimed, got = self._record.outcome, self.outcome
         if not self._weights.is_shard_of(self._record.places):  # A control's may be shorter.
             got = got._replace(summed=claimed.summed)
-        is_control = self._record.rank != self._pose.rank
-        apart = "gather", "broadcast" if is_control else "gather"
-        places = [place for place, (form, _) in enumerate(got.sent) if form.split()[1] not in apart]
+        places = [place for place, each in enumerate(got.sent) if self._is_in_order(each)]
         mine = [got.sent[place] for place in places if place not in self._unknown]
-        theirs = [each for each in claimed.sent if each[0].split()[1] not in apart]
+        theirs = list(filter(self._is_in_order, claimed.sent))
         if [form for form, _ in theirs] == [got.sent[place][0] for place in places]:
             pairs = zip(places, theirs, strict=True)
             theirs = [each for place, each in pairs if place not in self._unknown]
@@ -95,6 +95,11 @@ class Answering(Transcript):
         if mine != theirs and self._buckets and self._is_in_other_buckets():
             mine = theirs
         return claimed._replace(sent=theirs), got._replace(sent=mine)
+
+    def _is_in_order(self, sent: tuple[str, int]) -> bool:
+        """Whether it is compared by its place. A control may not be the root of a broadcast."""
+        is_control = self._record.rank != self._pose.rank
+        return not (_is_gather(sent) or (is_control and " broadcast " in sent[0]))
 
     def _is_followed(self, call: Collective) -> bool:
         """Whether `AfterBuckets` has checked what became of this sum.
@@ -136,7 +141,7 @@ class Answering(Transcript):
             pieces |= zip(map(id, weights), unused.pop(place).split(sizes), strict=True)
         used = self._buckets.keys() - unused.keys()
         others = [each for place, each in enumerate(sent) if place not in used | self._unknown]
-        if not pieces or any(each not in claimed for each in others):
+        if not pieces or any(each not in claimed for each in filter(self._is_in_order, others)):
             return False
         ordered = [pieces[id(w)] for w in self._state.parameters.values() if id(w) in pieces]
         for dtype in {each.dtype for each in ordered}:

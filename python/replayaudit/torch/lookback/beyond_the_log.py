@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from enum import Enum
 from functools import partial
+from itertools import filterfalse
 from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -49,9 +50,16 @@ _OUTSIDE = (
 
 
 def unlogged_read(
-    state: State, function: Any, snapshot: Snapshot, found: Mapping[str, tuple[Binding, Packed]]
+    state: State,
+    function: Any,
+    snapshot: Snapshot,
+    found: Mapping[str, tuple[Binding, Packed]],
+    logged: Mapping[str, Any],
 ) -> str:
-    """`found` are the variables as the step began. An adapter answers for its framework's own."""
+    """`found` are the variables as the replay began, and `logged` as the step did.
+
+    An adapter answers for its framework's own.
+    """
     own = {id(each) for each in (*state.modules, *state.ddps, *state.parameters.values())}
     own |= set(map(id, _named_by_a_framework(function)))
 
@@ -73,10 +81,16 @@ def unlogged_read(
             return snapshot.follows(value)
         return is_record(value) or type(value).__module__.startswith("replayaudit.torch.")
 
-    for name, (binding, packed) in found.items():
-        is_own = id(binding.space.get(binding.key)) in own
-        if not (binding.is_in_a_module or is_own or all(map(is_known, packed.left_out))):
-            return f"the variable {name.partition(' ')[2]}"
+    def is_as_logged(name: str) -> bool:
+        if name not in found:
+            return False
+        (binding, packed), outer = found[name], found.get(name.partition(".")[0], found[name])[0]
+        is_whole = binding.is_in_a_module or all(map(is_known, packed.left_out))
+        is_alike = name not in logged or packed.has_form(logged[name][0])
+        return (is_whole and is_alike) or id(outer.space.get(outer.key)) in own
+
+    if unlike := next(filterfalse(is_as_logged, [*found, *logged]), ""):
+        return f"the variable {unlike.partition(' ')[2]}"
     for prefix, module in state.named_modules:
         names = vars(module).keys() - OF_EVERY_MODULE if is_plain_object(module) else ()
         for name, value in ((name, vars(module)[name]) for name in sorted(names)):

@@ -18,7 +18,7 @@ from replayaudit.torch.lookback.answering import Answering
 from replayaudit.torch.lookback.beyond_the_log import uncompared_write, unlogged_read
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
-from replayaudit.torch.lookback.setting import Setting, Vouched, variable_unlike
+from replayaudit.torch.lookback.setting import Setting, Vouched
 from replayaudit.torch.lookback.team import RanOtherwiseError
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.others import Theirs
@@ -153,7 +153,7 @@ class Repeater:
                 gradient.add(function, (args, kwargs))
                 if not place:
                     found = self._setting.variables.begin_step(gradient.snapshot)
-                    unlike, changes = variable_unlike(record, found), gradient.snapshot.mark()
+                    changes = gradient.snapshot.mark()
                     learned = Recomputation.unpack(details["recomputation"])
                     run = stack.enter_context(runner.recording(gradient, recomputation=learned))
                     run.recorder.checks_all = details["checks all"]
@@ -169,12 +169,12 @@ class Repeater:
         with team.agreeing():
             if claimed != got and (alarm := run.recorder.alarm()):
                 raise RanOtherwiseError(f"this replayer raised an alarm in step {step}: {alarm}")
+        logged = details["variables"]
+        unlogged = self.unlogged or unlogged_read(state, function, gradient.snapshot, found, logged)
         if answering.leftovers.beginnings() != details["began with"]:
-            unlike = unlike or "a value that a module or a variable began with"
+            unlogged = unlogged or "a value that a module or a variable began with"
         if path_of(run.recorder.claim) != details["path"]:
-            unlike = unlike or "the reason why the job ran other operators or kernels"
-        unlogged = self.unlogged or unlike
-        unlogged = unlogged or unlogged_read(state, function, gradient.snapshot, found)
+            unlogged = unlogged or "the reason why the job ran other operators or kernels"
         tensors = {place[0] for place, each in self._looked_at if isinstance(each, Tensor)}
         uncompared = uncompared_write(gradient, changes, [each for _, each in self._looked_at])
         return _Replay(claimed, got, tensors, unlogged, uncompared, run.compiled)

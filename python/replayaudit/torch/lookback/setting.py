@@ -5,8 +5,6 @@ taken from the log only if a logged step made it, and so answers for it, or if a
 same. Any other keeps the replayer's own value. A match then shows that it was right, or not used.
 """
 
-import json
-from collections.abc import Mapping
 from functools import cached_property, partial
 from typing import Any
 
@@ -17,7 +15,7 @@ from torch.distributed.fsdp import FSDPModule
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.history.logged_weights import LoggedWeights
 from replayaudit.torch.history.replay_log import scalers_of
-from replayaudit.torch.history.variables import Binding, Packed, ScriptVariables, unpacked
+from replayaudit.torch.history.variables import Packed, ScriptVariables, unpacked
 from replayaudit.torch.internals import alone, unwatched
 from replayaudit.torch.kernels.fingerprint import combine, fingerprints, local
 from replayaudit.torch.lookback.answering import make_unknown
@@ -143,24 +141,12 @@ class Setting:
             own = at.space.get(at.key)
             if first is not None:
                 value = unpacked(form, own, partial(vouched.tensor, first))
-            elif not _are_alike(form, Packed(own)) and vouched.is_shared(name):
+            elif not Packed(own).has_form(form) and vouched.is_shared(name):
                 value = unpacked(form, own, lambda _: None)
             else:
                 continue
             if value is not own:
                 at.space[at.key] = value
-
-
-def variable_unlike(record: Record, found: Mapping[str, tuple[Binding, Packed]]) -> str:
-    """The name of one that is not as the step had it, or ""."""
-    for name, (form, _) in record.details["variables"].items():
-        if name not in found or not _are_alike(form, found[name][1]):
-            return f"the variable {name.partition(' ')[2]}"
-    return ""
-
-
-def _are_alike(logged: Any, own: Packed) -> bool:
-    return json.dumps(logged) == json.dumps(own.form)
 
 
 def _attributes_in(kept: list[Any], vouched: Vouched) -> list[tuple[int, str, Any]]:
