@@ -142,6 +142,8 @@ def _identity(value: Any) -> object:
 
 
 def _named_by_a_framework(function: Any) -> Iterator[Any]:
+    while isinstance(function, partial):
+        function = function.func
     if isinstance(function, FunctionType | MethodType) and not is_the_scripts(function.__module__):
         plain: Any = getattr(function, "__func__", function)
         yield from (each.cell_contents for each in plain.__closure__ or ())
