@@ -84,6 +84,17 @@ def test_an_error_that_all_replicas_take_on_is_not_cleared(tmp_path, script):
     assert [step for step, each in found.items() if each == "matches"] == [1, 2, 4]
 
 
+def job_that_broadcasts_a_weight(me):
+    set_up.record()
+    dist.broadcast(weight := torch.ones(3, 2), 0)
+    assert set_up.packed() and weight.untyped_storage().resizable()
+
+
+def test_recording_leaves_a_tensor_as_it_was(tmp_path):
+    """Once NumPy has shared its memory, the audit cannot hold it, nor FSDP2 free it."""
+    assert not run(tmp_path, job_that_broadcasts_a_weight, ranks=2).error
+
+
 def job_with_a_set_up(me, root, garbles=False):
     """Its gradient depends on what the ranks draw and tell each other as they start."""
     if not pose():

@@ -24,7 +24,7 @@ from torch import Tensor
 
 from replayaudit.torch import internals
 from replayaudit.torch.capture import handles
-from replayaudit.torch.kernels.fingerprint import tensors_in
+from replayaudit.torch.kernels import fingerprint
 
 #: Each fills its first argument. All ranks get the same from the first kind.
 _ALIKE = (
@@ -63,8 +63,8 @@ def record() -> None:
     def keep(call: str, results: list[Tensor], witness: int | None) -> None:
         nonlocal room_bytes
         if len(_recorded) < _MAX_CALLS and (size := sum(t.nbytes for t in results)) <= room_bytes:
-            rows = (each.detach().cpu().contiguous().view(-1).view(torch.uint8) for each in results)
-            data = b"".join(each.numpy().tobytes() for each in rows)
+            # Not through `numpy`, after which the job's memory could never be held or freed.
+            data = fingerprint.packed(results)
             _recorded.append(_Result(call, witness, base64.b64encode(data).decode()))
             room_bytes -= size
 
@@ -79,10 +79,7 @@ def answer(record: str) -> None:
 
     def fill(call: str, results: list[Tensor], _: int | None) -> None:
         if waiting[call]:
-            data = bytearray(base64.b64decode(waiting[call].popleft().data))
-            parts = torch.frombuffer(data, dtype=torch.uint8).split([t.nbytes for t in results])
-            for result, part in zip(results, parts, strict=True):
-                result.data.copy_(part.clone().view(result.dtype).view(result.shape))
+            fingerprint.unpack(base64.b64decode(waiting[call].popleft().data), results)
 
     def broadcast_objects(*args: Any, **kwargs: Any) -> None:
         """Without an answer no bytes would come to unpickle, so the script keeps its objects."""
@@ -145,7 +142,7 @@ def _wrapped(name: str, plain: Callable[..., Any], hook: _Hook) -> Callable[...,
         if not (_plain and blocks and args and group.size() > 1):
             return work
         with internals.unwatched():
-            results = list(tensors_in(args[0]))
+            results = fingerprint.tensors_in(args[0])
             if not (_are_small(results) and (line := _calling_line())):
                 return work
             if handles.is_coalescing(group.group_name):
