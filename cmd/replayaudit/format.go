@@ -33,6 +33,9 @@ func count(n int, noun string) string {
 
 // describeDoubtful says which checkpoints are in doubt, and how to prove them.
 func describeDoubtful(d *api.Doubtful) string {
+	if d.LeftBehind {
+		return fmt.Sprintf("The job has left behind %s in doubt, up to %s.", count(int(d.Checkpoints), "checkpoint"), describeStep(d.Newest))
+	}
 	which, fate := describeStep(d.Newest), "not recommended"
 	if d.Checkpoints > 1 {
 		which = describeStep(d.Oldest) + " to " + which

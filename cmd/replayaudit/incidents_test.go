@@ -53,8 +53,11 @@ func TestStatusExitsWithZeroOnlyOnceTheJobHasGoneBackAndTheHostIsRepaired(t *tes
 			r.save(2, 60, &pb.Point{Attempt: 1, Step: 50})
 			expect(t, "status run"+r.service, exitFinding, "must go back")
 			r.save(3, 30, &pb.Point{Attempt: 1, Step: 20})
-			if said := expect(t, "status run"+r.service, 0, "No doubt is left", "left behind 4 checkpoints"); strings.Contains(said, "must go back") {
-				t.Error(said)
+			expect(t, "status run"+r.service, 0, "No doubt is left")
+			for _, words := range []string{"status run", "resume run --accept screened", "checkpoints run"} {
+				if said := expect(t, words+r.service, 0, "left behind 4 checkpoints"); strings.Contains(said, "must go back") {
+					t.Error(said)
+				}
 			}
 		})
 	}

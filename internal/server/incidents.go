@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -23,11 +22,6 @@ func (s *server) addIncident(r *run, status *api.RunStatus) {
 	}
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	if d := status.Doubtful; d != nil {
-		offered := cmp.Or(status.Unproved.GetCheckpoint(), status.Resume)
-		d.LeftBehind = offered != nil && isAfter(offered, d.Newest) && offered.Attempt > d.Newest.Attempt ||
-			status.Attempt > d.Newest.Attempt && r.judge.TrainsInNoDoubt()
-	}
 	incident.Tell(status, r.newestFault(status))
 }
 

@@ -123,6 +123,7 @@ def main() -> None:
         # A GPU is known by its serial number, so it could not pose as a spare.
         os.environ.update(CUDA_VISIBLE_DEVICES="", ACCELERATE_USE_CPU="true", OMP_NUM_THREADS="1")
         os.environ.update(REPLAYAUDIT_SERVICE=address, REPLAYAUDIT_SPOOL=f"{scratch}/spool")
+        os.environ.update(REPLAYAUDIT_RUN=RUN)
         ask("ledger", "init", "--data", f"{scratch}/ledger")
         serve = [find_command(), "serve", "--data", f"{scratch}/ledger", "--listen", address]
         with subprocess.Popen(serve, stderr=subprocess.DEVNULL) as node:
