@@ -33,7 +33,7 @@ _KEPT, ENOUGH = 9, 3
 #: By this step of a start, the checks have learned what is recomputed.
 _LEARNED = 3
 #: A clock that is wrong counts as this at most, in the job's own steps.
-_MOST = 4.0
+_MOST_FOR_A_PART, _MOST_FOR_A_SAMPLE = 4.0, 50.0
 OVER_BUDGET = (
     "replayaudit: the audit costs %.1f%%, more than its budget of %.3g%%. It sheds no more, as it "
     "needs checksums in %d%% of the steps to name a chip that seldom errs"
@@ -118,7 +118,7 @@ class Spending:
             self._lengths_s.append(length_s)
         elif self._lengths_s and (usual_s := statistics.median(self._lengths_s)) > 0:
             # A sample more than doubles a step, so whole steps can time it.
-            self._samples.append(_share(length_s / usual_s - 1))
+            self._samples.append(_share(length_s / usual_s - 1, _MOST_FOR_A_SAMPLE))
 
     def _own_costs(self) -> Costs | None:
         while self._unread and (seconds := self._unread[0].read()):
@@ -182,9 +182,9 @@ class Spending:
             log.warning(OVER_BUDGET, 100 * told.cost, 100 * limit, plan.percent)
 
 
-def _share(share: float) -> float:
+def _share(share: float, most: float = _MOST_FOR_A_PART) -> float:
     """It stays in range whatever a clock has read, even if that is no number."""
-    return min(share, _MOST) if share > 0 else 0.0
+    return min(share, most) if share > 0 else 0.0
 
 
 def _merged(items: list[bytes]) -> bytes:
