@@ -40,6 +40,19 @@ class Gated(nn.Module):
         return self.down(functional.silu(self.gate(x)) * self.up(x))
 
 
+class Bypassed(nn.Module):
+    """As in xLSTM, half of the wide values go round the next product."""
+
+    def __init__(self, inner):
+        super().__init__()
+        self.up, self.inner = linear(WIDTH, 4 * WIDTH), linear(2 * WIDTH, inner)
+        self.down = linear(2 * WIDTH, WIDTH)
+
+    def forward(self, x):
+        x, z = self.up(x).chunk(2, -1)
+        return self.down(self.inner(x).sigmoid().mean(-1, keepdim=True) * x * functional.silu(z))
+
+
 class Experts(nn.Module):
     def __init__(self):
         super().__init__()
@@ -61,7 +74,8 @@ class Layer(nn.Module):
         super().__init__()
         self.build, self.norms = build, nn.ModuleList([nn.RMSNorm(WIDTH), nn.RMSNorm(WIDTH)])
         self.q, self.k, self.v, self.o = (linear(WIDTH, WIDTH) for _ in range(4))
-        self.mlp = Experts() if build == "experts" else Gated()
+        inner = {"bypassed": 2 * WIDTH, "bypassed narrowly": WIDTH}.get(build)
+        self.mlp = Bypassed(inner) if inner else Experts() if build == "experts" else Gated()
 
     def forward(self, x):
         again = partial(checkpoint, use_reentrant=False, preserve_rng_state=False)
@@ -81,6 +95,8 @@ class Layer(nn.Module):
         x = self.norms[0](x)
         heads = (f(x).view(1, len(x), HEADS, -1).transpose(1, 2) for f in (self.q, self.k, self.v))
         mixed = functional.scaled_dot_product_attention(*heads, is_causal=True)
+        if self.build == "unprojected":  # The product that follows attention does not read it.
+            return mixed.transpose(1, 2).reshape(x.shape) + self.o(x)
         return self.o(mixed.transpose(1, 2).reshape(x.shape))
 
 

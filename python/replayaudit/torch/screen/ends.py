@@ -1,9 +1,11 @@
 """Finds the recomputed results that need no hash, since an error in them shows in a later one.
 
 Only products and attention are seen, and not what joins them. So a result counts as passed on in
-just two patterns: attention that is followed by its projection, and products that widen the values
-and are followed by the one that narrows them again. Any other result may reach a layer's output by
-a way of its own, as in a parallel block, and keeps its hash.
+just two patterns. One is attention whose very memory the next product reads. The other is a layer
+that widens its values and narrows them back, if every product that could read the wide values is
+compared. That rests on one assumption, which certificates state: wide values leave a layer only
+through a product. Any other result may reach the layer's output by a way of its own, as in a
+parallel block, and keeps its hash.
 """
 
 from collections import defaultdict
@@ -14,7 +16,8 @@ from replayaudit.torch.capture.claim import Entry, StepClaim
 
 #: A place in the forward pass: a product's form, and how many of that form came before it.
 Site = tuple[int, int]
-#: By form: how many values a token has in a call's input and in its result. Attention takes 0.
+#: By form: how many values a token has in a call's input and in its result. Attention takes 0,
+#: and gives 0 too unless the next product reads that result itself.
 Widths = Mapping[int, tuple[int, int]]
 
 
@@ -41,26 +44,48 @@ def find_ends(
 ) -> Ends:
     """`claim` has every entry. `twice` and `reread` are what `Recomputation` has learned of it."""
     calls = list(_calls(claim, widths, twice, reread))
-    readers = defaultdict[int, list[_Call | None]](list)
+    leaking, fits = _leaking(calls), defaultdict[int, bool](lambda: True)
     for number, call in enumerate(calls):
-        readers[call.site[0]].append(_reader(call, calls[number + 1 : number + 3]))
-    passed_on = frozenset(form for form, found in readers.items() if all(found))
-    ends = (each for form in passed_on for each in readers[form])
-    return Ends(passed_on, frozenset(each.site for each in ends if each and each.result_at < 0))
+        leaks = call.takes and not leaking.isdisjoint(_halves(call))
+        fits[call.site[0]] &= not leaks and _has_a_reader(call, calls[number + 1 : number + 3])
+    wide = {width for each in calls if each.takes and fits[each.site[0]] for width in _halves(each)}
+    ends = (each for each in calls if each.takes > each.gives or each.takes in wide)
+    inputs = frozenset(each.site for each in ends if each.input_at >= 0)
+    return Ends(frozenset(filter(fits.get, fits)), inputs)
 
 
-def _reader(call: _Call, following: Sequence[_Call]) -> _Call | None:
-    """The product that reads this call's result, if that is compared in the same recomputation."""
+def _has_a_reader(call: _Call, following: Sequence[_Call]) -> bool:
+    """Whether the next product brings its result back to the layer's width, and is compared."""
     if call.result_at < 0 or call.gives <= call.takes:
-        return None
-    if following and following[0][1:3] == call[1:3]:  # The other half of a gated unit.
+        return False
+    if (
+        call.takes and following and following[0][1:3] == call[1:3]
+    ):  # The other half of a gated unit.
         following = following[1:]
     for each in following[:1]:
-        narrows = each.gives <= each.takes and call.gives in (each.takes, 2 * each.takes)
-        # The backward pass comes to a product of a later stretch before it recomputes this one.
-        if narrows and max(each.result_at, each.input_at) > call.result_at:
-            return each
-    return None
+        if not call.takes:
+            return each.gives <= each.takes == call.gives and each.result_at > call.result_at
+        return each.takes in _halves(call) and each.takes > each.gives == call.takes
+    return False
+
+
+def _leaking(calls: Sequence[_Call]) -> set[int]:
+    """The widths that some product reads, but is not compared in the recomputation that made them.
+
+    The backward pass comes to a product of a later stretch before it recomputes an earlier one.
+    """
+    made_at, found = dict[int, int](), set[int]()
+    for call in calls:
+        if call.takes in made_at and max(call.result_at, call.input_at) <= made_at[call.takes]:
+            found.add(call.takes)
+        if 0 < call.takes < call.gives:
+            made_at |= dict.fromkeys(_halves(call), call.result_at)
+    return found
+
+
+def _halves(call: _Call) -> set[int]:
+    """The widths in which a wide result may be read: whole, or in halves that gate each other."""
+    return {each for each in (call.gives, call.gives // 2) if each > call.takes}
 
 
 def _calls(
