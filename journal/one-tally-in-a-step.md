@@ -51,6 +51,7 @@ The single tally was built beside several rounds of fixes that assumed two. Goin
 | With `on_error="stop"`, a job went on if a third run had mended the update and a thread excused the chip | It stops |
 | Weights that the script saves after an update are tainted only at its tally. A kill in the next gradient left them `screened` | A rank that has saved any asks the others at once, by the path above. If the job ends with no answer, as on a GPU, they are tainted |
 | A kill in the next gradient lost the evidence of a call that gave two results | On a CPU it is saved before that gradient begins |
+| A 16-bit sum in the update was taken for a message that outlasts its step, and the job kept two tallies for good | Only what a tally has left out counts |
 | Each host hashed every chip's name again, to find its own | It looks for its host's name in the greetings |
 
 We considered noting such weights as tainted until their tally. A script often renames its folder before then, and a job that begins from them at once would stay tainted for good.

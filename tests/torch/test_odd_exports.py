@@ -112,7 +112,7 @@ def test_a_lost_note_refuses_no_unrelated_weights(trained, tmp_path, monkeypatch
 
 def test_a_taint_reaches_an_export_on_a_full_disk(trained, tmp_path, monkeypatch):
     model, job = trained("screened")
-    job.begin_update(Grade.screened)
+    job.begin_update(1, Grade.screened)
     model.save_pretrained(tmp_path / "model")
     torch.save(model.state_dict(), file := tmp_path / "screened/model.pt")
     fill_the_disk(monkeypatch)

@@ -58,6 +58,7 @@ class Exports:
         self.shapes = set[torch.Size]()
         #: The grade of the step whose update is not verified yet, and the notes written since.
         self._open: Grade | None = None
+        self._open_step = 0
         self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
 
     @property
@@ -65,8 +66,8 @@ class Exports:
         """Whether this rank has noted weights whose update is not verified yet."""
         return bool(self._unverified)
 
-    def begin_update(self, grade: Grade) -> None:
-        self._open = grade
+    def begin_update(self, step: int, grade: Grade) -> None:
+        self._open_step, self._open = step, grade
 
     def doubt_update(self) -> None:
         """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""
@@ -79,9 +80,10 @@ class Exports:
                     except OSError:  # Emptying it takes no space.
                         os.truncate(notes / checkpoint.MANIFEST, 0)
 
-    def end_update(self) -> None:
-        self._open = None
-        self._unverified.clear()
+    def end_update(self, step: int) -> None:
+        """The next may have begun."""
+        self._open = None if step >= self._open_step else self._open
+        self._unverified = {k: v for k, v in self._unverified.items() if v[0].step > step}
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
@@ -236,10 +238,10 @@ class Exports:
 
     def _note_in(self, notes: Path, digests: list[str]) -> None:
         assert self._world
-        world, lineage = self._world, copy.deepcopy(self._world.lineage)
+        lineage = copy.deepcopy(self._world.lineage)
         lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
         if self._open is not None:
-            lineage.step, lineage.grade = world.step, min(lineage.grade, self._open)
+            lineage.step, lineage.grade = self._open_step, min(lineage.grade, self._open)
             self._unverified[notes] = lineage, digests
         self._write(notes, lineage, digests)
 
