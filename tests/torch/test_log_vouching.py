@@ -34,46 +34,47 @@ def test_the_hosts_cast_has_pytorchs_bits(source):
         assert np.array_equal(cast, bytes_of(values.to(target))), target
 
 
-def is_struck():
-    return NOW["step"] == 3 and os.environ["REPLAYAUDIT_HOST"] == "h1"
-
-
-def miscasting_job(me):
-    """In step 3, h1 gets the cast of one value wrong whenever it meets it."""
-    model, narrow = mlp(), MixedPrecisionPolicy(torch.bfloat16, torch.float32)
-    fully_shard(model, mesh=init_device_mesh("cpu", (me.size,)), mp_policy=narrow)
-    shard = local(model[2].weight).detach()
-
+def spoil_copies(spoil):
+    """In step 3, h1 gives `spoil` the target and the source of each copy. Keep what it returns."""
     real = torch.library.get_kernel("aten::copy_", "CPU")
 
     def copy(keys, target, source, *rest):
         source = source if torch.is_tensor(source) else torch.from_numpy(np.array(source))
         real.call_boxed(keys, target, source, *rest)
-        if is_struck() and (target.dtype, source.dtype) == (torch.bfloat16, torch.float32):
+        if NOW["step"] == 3 and os.environ["REPLAYAUDIT_HOST"] == "h1":
             with torch._C._DisableTorchDispatch():
-                hit = (source == shard[0, 5]).expand(target.shape).numpy()
-                target.data.view(torch.int16).numpy()[hit] ^= 1 << 7
-                NOW["strikes"] += int(hit.any())
+                spoil(target, source)
         return target
 
     library = torch.library.Library("aten", "IMPL")
     with warnings.catch_warnings(action="ignore"):
         library.impl("copy_", copy, "CPU", with_keyset=True)
+    return library
+
+
+def miscasting_job(me):
+    """It gets the cast of one value wrong whenever it meets it."""
+    model, narrow = mlp(), MixedPrecisionPolicy(torch.bfloat16, torch.float32)
+    fully_shard(model, mesh=init_device_mesh("cpu", (me.size,)), mp_policy=narrow)
+    shard = local(model[2].weight).detach()
+
+    def miscast(target, source):
+        if (target.dtype, source.dtype) == (torch.bfloat16, torch.float32):
+            hit = (source == shard[0, 5]).expand(target.shape)
+            target.data.view(torch.int16).bitwise_xor_(hit.short() << 7)
+            NOW["strikes"] += int(hit.any())
+
+    _library = spoil_copies(miscast)
     me.train(model, count=4)
 
 
 def sharded_optimizers_job(me):
-    """In step 3, h1 errs as DDP copies a summed gradient that only it will use."""
+    """It errs as DDP copies a summed gradient that only it will use."""
     model = DDP(mlp())
     optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0.1)
     own = optimizer.optim.param_groups[0]["params"][0]
-
-    def gradient(rows):
-        model(rows).square().mean().backward()
-        if is_struck():
-            flip(own.grad)
-
-    me.train(model, gradient, count=4, optimizers=[optimizer])
+    _library = spoil_copies(lambda target, _: target is own.grad and flip(target))
+    me.train(model, count=4, optimizers=[optimizer])
 
 
 @pytest.mark.parametrize("script", [miscasting_job, sharded_optimizers_job])

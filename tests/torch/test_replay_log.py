@@ -1,19 +1,22 @@
 """The replay log packs every bit, keeps to its room, holds up no job, and tells of its gaps."""
 
+import itertools
 import json
 import threading
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import DEFAULT, MagicMock, call, patch
 
 import numpy as np
 import pytest
+import torch
 import torch.distributed as dist
 import zstandard
 
 from replayaudit.evidence_pb2 import Stretch
-from replayaudit.torch.history import differences, log_files, log_writer
+from replayaudit.torch.history import differences, log_files, log_notes, log_writer
+from replayaudit.torch.history.device_reader import DeviceReader
 from tests.torch.logged_jobs import findings, job, replay
-from tests.torch.small_jobs import mlp, run
+from tests.torch.small_jobs import NOW, mlp, run
 
 
 def noise(seed, size_bytes):
@@ -166,6 +169,60 @@ def waiting_for_the_writer(me):
 
     with patch.object(log_writer.LogWriter, "_add", add_and_wait):
         job(me, "ddp", 4)
+
+
+def job_whose_disk_hangs(me):
+    """From step 3 to step 9, rank 1 cannot write. A job that waited for that would never end."""
+    write, is_back = log_writer.LogWriter._write, threading.Event()
+
+    def hanging(writer, packed, *rest):
+        if packed.step == 3 and me.rank == 1:
+            is_back.wait()
+        write(writer, packed, *rest)
+
+    def is_behind(writer, real=log_writer.LogWriter.is_behind):
+        if NOW["step"] == 9:
+            is_back.set()
+        if me.rank != 1 or not 3 < NOW["step"] < 9:
+            writer._add((done := threading.Event()).set, 0, 0)
+            done.wait()
+        return real(writer)
+
+    with (
+        patch.multiple(log_writer.LogWriter, _write=hanging, is_behind=is_behind),
+        patch.object(log_writer, "MAX_WAITING_BYTES", 0),
+    ):
+        job(me, "ddp", 10)
+
+
+def test_a_disk_that_hangs_costs_a_gap_and_no_other_step(tmp_path):
+    ending = run(tmp_path, job_whose_disk_hangs)
+    assert (ending.error, len(ending.states), ending.recommended) == ("", 10, 8)
+    assert "gaps" in state_of(ending)["reason"]
+    found = findings(replay(tmp_path, "ddp", 10, rank=0, stretches=[(1, 0, 10)]))
+    assert [step for step, each in found.items() if each != "matches"] == [6, 7, 8]
+    assert "it has a gap" in found[6]
+
+
+def job_whose_first_note_fails(me):
+    with patch.object(log_notes, "write_file", wraps=log_notes.write_file) as write:
+        write.side_effect = itertools.chain([OSError("stale")], itertools.repeat(DEFAULT))
+        job(me, "ddp", 2)
+
+
+def test_the_note_of_an_attempt_is_tried_again(tmp_path):
+    assert state_of(run(tmp_path, job_whose_first_note_fails))["on"]
+
+
+def test_the_logs_thread_keeps_to_the_jobs_gpu_and_to_one_stream(monkeypatch):
+    monkeypatch.setattr(torch, "cuda", cuda := MagicMock())
+    reader = DeviceReader(gpu := torch.device("cuda", 3))
+    for reading in [reader.mark() for _ in range(2)]:
+        cuda.set_device.reset_mock()
+        cuda.method_calls.clear()
+        reading()
+        assert cuda.method_calls == [call.set_device(gpu), call.stream(cuda.Stream.return_value)]
+    cuda.Stream.assert_called_once_with(gpu)
 
 
 def test_a_job_whose_log_cannot_be_written_trains_and_saves(tmp_path):

@@ -87,7 +87,7 @@ class Forecast(NamedTuple):
         if room_bytes is not None:
             steps = max(0, min(steps, int(room_bytes / max(1, self.step_bytes))))
         return (
-            f"by its sizes it takes {_amount(self.step_bytes)} a step, or "
+            f"by its sizes it takes {_amount(self.step_bytes)} a step, or up to "
             f"{_amount(self.bytes_per_s)}/s, and reaches back {steps:,} steps in "
             f"{_amount(steps * self.step_bytes)}"
         )

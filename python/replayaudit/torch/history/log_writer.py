@@ -36,6 +36,7 @@ MIN_WAITING_STEPS, MAX_WAITING_BYTES = 3, 64 << 20
 CLOSING_S = 20.0
 #: How often the free space is looked up, and how often the file is synced.
 SPACE_S, SYNC_S = 1.0, 30.0
+_LOOKING_S = 5.0
 
 
 @dataclass(slots=True)
@@ -46,6 +47,20 @@ class Slice:
     whole_step: int = 0
     checksum: int = 0
     parts: list[bytes] = field(default_factory=list)
+
+
+def room_at(folder: Path) -> float | None:
+    """What logs may take there, or None if the disk does not answer soon."""
+    found: list[float] = []
+
+    def look() -> None:
+        with contextlib.suppress(OSError, StopIteration):
+            there = next(each for each in (folder, *folder.parents) if each.exists())
+            found.append(SHARE_OF_SPACE * shutil.disk_usage(there).free)
+
+    (thread := threading.Thread(target=look, name="replayaudit log", daemon=True)).start()
+    thread.join(_LOOKING_S)
+    return found[0] if found else None
 
 
 def _last_steps(volumes: list[Volume]) -> Iterator[tuple[Volume, int]]:

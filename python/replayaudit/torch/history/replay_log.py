@@ -8,16 +8,14 @@ reads it. log_files.py has the format.
 
 import contextlib
 import json
-import logging
 import os
-import shutil
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import torch
 from google.protobuf import json_format
@@ -27,17 +25,18 @@ from torch.amp.grad_scaler import GradScaler
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import LogState, Stretch
 from replayaudit.group.world import World
-from replayaudit.record.files import write_file
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
+from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
-from replayaudit.torch.history.log_writer import SHARE_OF_SPACE, LogWriter, Slice
+from replayaudit.torch.history.log_notes import TURNED_OFF, LogNotes
+from replayaudit.torch.history.log_writer import LogWriter, Slice, room_at
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
@@ -60,13 +59,10 @@ OTHER_FRAMEWORK = "looking back does not support this framework"
 NO_FUNCTION = "this job's gradient cannot be run again"
 _NOT_DETERMINISTIC = "this job's backward pass is not deterministic"
 _LACKS_HOOKS = "a replay would leave out this job's hooks around the backward pass"
-_TURNED_OFF = "the setting replay_log turns it off"
 #: The log leaves room for so many checkpoints.
 _SPARE_CHECKPOINTS = 3
 #: How long after its start a job may not yet have heard from the service what is in doubt.
 _UNHEARD_S = 600.0
-
-log = logging.getLogger("replayaudit")
 
 
 @dataclass(slots=True)
@@ -121,7 +117,7 @@ class ReplayLog:
             self._folder = Path(given).absolute() / name
         self._writer: LogWriter | None = None
         self._discarded: LogWriter | None = None
-        self._launch = self._why_off = self._size = ""
+        self._why_off = ""
         #: Whether the next gradient is the launch's first, and will be recorded.
         self._is_on_trial = False
         #: What the run has chosen, as `log_choice.recall` gives it.
@@ -129,10 +125,9 @@ class ReplayLog:
         #: How many ranks have had gaps.
         self._ranks_with_gaps = 0
         self._began_s, self._steps = time.monotonic(), 0
-        self._has_begun = self._is_silent = bool(settings.verify)
+        self._has_begun = bool(settings.verify)  # A verifier logs nothing.
         self._step: _Step | None = None
-        #: The attempt and the reason that were last noted in the run's folder.
-        self._noted = 0, ""
+        self._notes: LogNotes | None = None
 
     def begin(self, gradient: Gradient) -> None:
         """Call it before the step's first micro-batch is added."""
@@ -200,7 +195,7 @@ class ReplayLog:
         if writer and self._runner.forward_only:
             writer.discard()
             self._discarded, self._writer, self._runner.transcribe = writer, None, None
-            self._why_off, self._launch = _NOT_DETERMINISTIC, ""
+            self._why_off = _NOT_DETERMINISTIC
         self._tell()
 
     def close(self) -> None:
@@ -208,7 +203,8 @@ class ReplayLog:
         if writer := self._writer or self._discarded:
             writer.close()
         self._tell()
-        self._writer, self._step, self._is_silent = None, None, True
+        self._writer = self._step = self._notes = None
+        set_up.stop()
 
     def _after_sums(self) -> AfterSums:
         weights = self._weights
@@ -256,6 +252,7 @@ class ReplayLog:
         """Finds out whether the job can be logged, and what the run has chosen before."""
         world, settings = self._world, self._settings
         self._has_begun, unfit, self._first_attempt = True, self._why_unfit(), world.lineage.attempt
+        self._notes = LogNotes(world)
         first: list[Any] = []
         if world.rank == 0:
             is_open = settings.replay_log is None and not unfit
@@ -269,7 +266,7 @@ class ReplayLog:
     def _why_unfit(self) -> str:
         settings, runner, framework = self._settings, self._runner, self._setup.get(FRAMEWORK)
         if settings.replay_log is False:
-            return _TURNED_OFF
+            return TURNED_OFF
         if not runner.deterministic:
             return "this job is not deterministic"
         if framework and framework not in FRAMEWORKS:
@@ -313,13 +310,21 @@ class ReplayLog:
         if self._why_off:
             self._runner.transcribe = None
         else:
-            self._size = forecast.describe(self._room_bytes())
-            self._open()
+            self._open(forecast.describe(self._room_bytes()))
+            assert self._writer
+            self._writer.gap = "" if step else "its first step could not be copied"
 
-    def _open(self) -> None:
+    def _open(self, size: str) -> None:
         world, settings, weights = self._world, self._settings, self._weights
-        self._launch = f"{self._first_attempt}-{self._drawn}"
-        self._reader = _DeviceReader(self._state.device)
+        launch = f"{self._first_attempt}-{self._drawn}"
+        self._where = LoggedAttempt(
+            state=LogState(size=size),
+            log_folder=str(self._folder),
+            stretch_steps=log_files.STRETCH_STEPS,
+            launch=launch,
+            on_own_disks=bool(settings.replay_log_disk),
+        )
+        self._reader = DeviceReader(self._state.device)
         heading = log_files.heading_of(
             chip=json_format.MessageToDict(world.chip),
             places=weights.places,
@@ -332,21 +337,17 @@ class ReplayLog:
         )
         if settings.replay_log_disk:
             where = self._folder, world, settings.listen_host
-            self._writer = OwnDiskWriter(*where, self._launch, heading, weights.width)
+            self._writer = OwnDiskWriter(*where, launch, heading, weights.width)
         else:
-            who = world.key, self._launch, world.rank, world.group.size
+            who = world.key, launch, world.rank, world.group.size
             self._writer = LogWriter(self._folder, *who, heading, weights.width)
         self._writer.in_doubt = self._in_doubt
 
     def _room_bytes(self) -> float | None:
         """What all ranks' logs may take. Only rank 0 looks, and takes other hosts for its like."""
-        world, folder = self._world, self._folder
-        with contextlib.suppress(OSError, StopIteration):
-            if world.rank == 0:
-                there = next(each for each in (folder, *folder.parents) if each.exists())
-                disks = world.roster.host_count / 2 if self._settings.replay_log_disk else 1
-                return SHARE_OF_SPACE * shutil.disk_usage(there).free * disks
-        return None
+        world = self._world
+        disks = world.roster.host_count / 2 if self._settings.replay_log_disk else 1
+        return None if world.rank or (room := room_at(self._folder)) is None else room * disks
 
     def _in_doubt(self) -> list[Stretch]:
         """The steps that are still to be replayed, by the service. The writer's thread calls it."""
@@ -392,46 +393,12 @@ class ReplayLog:
                 self._writer.gap = f"a step could not be copied: {error}"
 
     def _tell(self) -> None:
-        """Keeps up what the job's reports say of the log, and the note of each attempt."""
-        if self._is_silent or self._is_on_trial or not self._has_begun:
+        if not self._notes or self._is_on_trial:
             return
-        world, writer = self._world, self._writer
-        reason = self._why_off or (writer.problem() if writer else "")
-        if self._ranks_with_gaps and not reason:
-            reason = (
-                "another rank's part has gaps, or its copy is behind; that rank's output says why"
-            )
-        reason = reason.encode(errors="replace")[:500].decode(errors="ignore")
-        oldest = writer.oldest_step if writer else 0
-        state = LogState(on=bool(writer), reason=reason, oldest_step=oldest)
-        state.size, world.spool.log_state = self._size if writer else "", state
-        if (world.lineage.attempt, reason) == self._noted:
-            return
-        is_news = reason != self._noted[1] or not self._noted[0]
-        if world.rank == 0 and writer and not self._noted[0]:
-            log.warning("replayaudit: the replay log is on, in %s: %s", self._folder, self._size)
-        if world.rank == 0 and is_news and not writer and reason != _TURNED_OFF:
-            log.warning("replayaudit: the replay log is off: %s", reason)
-        if is_news and writer and writer.problem():
-            log.warning("replayaudit: %s's replay log: %s", world.chip.name, reason)
-        # Repairs may have begun several attempts since.
-        since = self._noted[0] or self._first_attempt - 1
-        attempts = [each.attempt for each in world.lineage.ancestors if each.attempt > since]
-        self._noted = world.lineage.attempt, reason
-        if world.rank == 0:
-            note = LoggedAttempt(state=state, chips=world.roster.chips, launch=self._launch)
-            if writer:
-                note.log_folder, note.stretch_steps = str(self._folder), log_files.STRETCH_STEPS
-                note.on_own_disks = bool(self._settings.replay_log_disk)
-            with contextlib.suppress(OSError):
-                for attempt in *attempts, world.lineage.attempt:
-                    (path := note_path(world.folder.path, attempt)).parent.mkdir(exist_ok=True)
-                    write_file(path, json_format.MessageToJson(note).encode())
-
-
-def note_path(run_folder: Path, attempt: int) -> Path:
-    """Where an attempt's `LoggedAttempt` is."""
-    return run_folder / "logged" / f"{attempt}.json"
+        if self._writer:
+            self._notes.on(self._where, self._writer, self._ranks_with_gaps)
+        else:
+            self._notes.off(self._why_off)
 
 
 def left_by_a_run(
@@ -461,28 +428,6 @@ def _merged(items: list[bytes]) -> bytes:
     unfit, terms, firsts = zip(*map(json.loads, items), strict=True)
     sums = list(map(sum, zip(*terms, strict=True)))
     return json.dumps([max(unfit), sums, max(firsts, key=len)]).encode()
-
-
-class _DeviceReader:
-    """Lets the writer's thread read from a GPU, without holding up the job's stream."""
-
-    def __init__(self, device: torch.device) -> None:
-        self._device, self._cuda = device, cast(Any, torch.cuda)
-        # Streams come in turn from a small pool, so a new one in each step would soon be the job's.
-        self._stream = self._cuda.Stream(device) if device.type == "cuda" else None
-
-    def mark(self) -> Callable[[], Any]:
-        """Gives what that thread enters to read all that the device has been told to copy."""
-        if not self._stream:
-            return contextlib.nullcontext
-        (event := self._cuda.Event(blocking=True)).record()
-
-        def reading() -> Any:
-            self._cuda.set_device(self._device)  # Or a new thread would make a context on GPU 0.
-            event.synchronize()
-            return self._cuda.stream(self._stream)
-
-        return reading
 
 
 def _packed(details: dict[str, Any], tensors: list[Tensor], reading: Callable[[], Any]) -> bytes:

@@ -62,7 +62,9 @@ def record() -> None:
 
     def keep(call: str, results: list[Tensor], witness: int | None) -> None:
         nonlocal room_bytes
-        if len(_recorded) < _MAX_CALLS and (size := sum(t.nbytes for t in results)) <= room_bytes:
+        if len(_recorded) == _MAX_CALLS:  # The script may never begin an audit.
+            stop()
+        elif (size := sum(t.nbytes for t in results)) <= room_bytes:
             # Not through `numpy`, after which the job's memory could never be held or freed.
             data = fingerprint.packed(results)
             _recorded.append(_Result(call, witness, base64.b64encode(data).decode()))

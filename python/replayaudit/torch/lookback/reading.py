@@ -26,9 +26,10 @@ from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
 from replayaudit.torch.history import differences, own_disks
 from replayaudit.torch.history.log_files import Frame, LogError, RankLog, Source, checksum
+from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
 from replayaudit.torch.history.own_disks import NOTES
-from replayaudit.torch.history.replay_log import IN_RUN_FOLDER, note_path
+from replayaudit.torch.history.replay_log import IN_RUN_FOLDER
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import combine, fingerprints
 from replayaudit.torch.state.training import resolved
