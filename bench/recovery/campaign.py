@@ -119,13 +119,16 @@ def play(case: Case, folder: Path, service: str, right: dict[int, str]) -> Case:
     ask("repair", hosts[1], "--note", "replaced")
     status = ask("status", run)
     (folder / "status.txt").write_text(status.stdout)
+    marks = folder.glob(
+        "out/**/*IN-DOUBT.txt"
+    )  # A wrong export that was moved aside keeps its own.
     problems = {
         f"supervise exited with {code}": code,
         "wrong weights": weights_in(events) != right,
         "a healthy host is named": any(each["host"] != hosts[1] for each in verdicts),
         "steps were redone": case["log"] and not error and outcome["redone"] > 0,
         "status is not 0 after the repair": status.returncode,
-        "an export is still marked": any(folder.glob("out/**/*IN-DOUBT.txt")),
+        "an export is still marked": any("replayaudit-previous" not in m.parts for m in marks),
     }
     return case | outcome | {"problem": "; ".join(filter(problems.get, problems))}
 

@@ -85,7 +85,7 @@ func TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder(t *testing.T) {
 			paths := c.screenBetweenSamples()
 			accuse(c)
 			c.drain()
-			supervise := "supervise run --hosts h0 --need 1 --grace 0s --settle 0s" + c.service
+			supervise := "supervise run --hosts h0 --need 1 --grace 0s --settle 0s --redo-at-most 49" + c.service
 			for _, line := range []string{"resume run" + c.service, "resume run --accept screened" + c.service, supervise + " -- echo started"} {
 				if printed := expect(t, line, exitFinding, "replayaudit verify", "--accept-doubtful"); printed != "" {
 					t.Errorf("%s printed %s", line, printed)
