@@ -13,10 +13,11 @@ import torch.distributed as dist
 import zstandard
 
 from replayaudit.evidence_pb2 import Stretch
+from replayaudit.torch.capture import transcript
 from replayaudit.torch.history import differences, log_files, log_notes, log_writer
 from replayaudit.torch.history.device_reader import DeviceReader
 from tests.torch.logged_jobs import findings, job, replay
-from tests.torch.small_jobs import NOW, mlp, run
+from tests.torch.small_jobs import DDP, NOW, mlp, run
 
 
 def noise(seed, size_bytes):
@@ -64,6 +65,16 @@ def test_any_bytes_come_back_from_a_whole_copy_and_from_differences(width, size_
 def test_the_steps_after_a_gap_in_the_log_can_be_read(tmp_path):
     log(writer_in(tmp_path), [1, 2, 5, 6])
     assert readable(tmp_path, range(1, 8)) == [1, 2, 5, 6]
+
+
+def test_a_step_that_is_begun_and_never_written_costs_one_more(tmp_path):
+    writer = writer_in(tmp_path)
+    for step in range(1, 7):
+        packed = writer.pack(step, lambda s=step: noise(s, 8), 8)
+        if step != 3:
+            writer.write(packed, log_files.Frame(step, *[0] * 8), lambda s=step: b"step %8d" % s, 0)
+    writer.close()
+    assert readable(tmp_path, range(1, 7)) == [1, 2, 5, 6]
 
 
 def test_the_log_keeps_its_newest_steps_in_few_files(tmp_path, monkeypatch):
@@ -202,6 +213,27 @@ def test_a_disk_that_hangs_costs_a_gap_and_no_other_step(tmp_path):
     found = findings(replay(tmp_path, "ddp", 10, rank=0, stretches=[(1, 0, 10)]))
     assert [step for step, each in found.items() if each != "matches"] == [6, 7, 8]
     assert "it has a gap" in found[6]
+
+
+def job_that_gathers(me, from_step):
+    """From that step on, it gathers more than the log would keep."""
+    model = DDP(mlp())
+
+    def gradient(rows):
+        rows = rows.repeat(4, 1) if NOW["step"] >= from_step else rows
+        dist.all_gather_into_tensor(every := rows.new_empty(me.size * len(rows), 32), rows)
+        model(every).square().mean().backward()
+
+    with patch.object(transcript, "MAX_ANSWERS_BYTES", 20_000):  # DDP's small sum takes 12,672.
+        me.train(model, gradient, count=3)
+
+
+@pytest.mark.parametrize("from_step", [1, 3])
+def test_a_step_that_gathers_too_much_is_not_logged(tmp_path, from_step):
+    ending = run(tmp_path, job_that_gathers, from_step, replay_log=True)
+    state = state_of(ending)
+    assert (ending.error, "on" in state) == ("", from_step > 1)
+    assert "too much from other ranks" in state["reason"]
 
 
 def job_whose_first_note_fails(me):

@@ -167,6 +167,7 @@ class LogWriter:
         step, is_whole = packed.step, packed.whole_step == packed.step
         parts, packed.parts = packed.parts, []
         if not (parts and (is_whole or (self._file and self._last_step == step - 1))):
+            self._needs_whole = True  # Or the rest of the stretch would be lost too.
             return
         text = details()
         rest = zstandard.compress(text, 1) if is_whole else self._packer.compress(text)

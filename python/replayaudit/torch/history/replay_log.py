@@ -58,6 +58,7 @@ IN_RUN_FOLDER = "replay-log"
 OTHER_FRAMEWORK = "looking back does not support this framework"
 NO_FUNCTION = "this job's gradient cannot be run again"
 _NOT_DETERMINISTIC = "this job's backward pass is not deterministic"
+_OVERFLOWS = "a step gets too much from other ranks, besides weights and summed gradients"
 _LACKS_HOOKS = "a replay would leave out this job's hooks around the backward pass"
 #: The log leaves room for so many checkpoints.
 _SPARE_CHECKPOINTS = 3
@@ -188,7 +189,9 @@ class ReplayLog:
             own_bytes = sum(local(each).nbytes for each in self._state.tensors().values())
             shards = self._world.group.size // self._weights.slices
             writer.spare_bytes = _SPARE_CHECKPOINTS * shards * own_bytes
-        if writer and step and run.transcript:
+        if writer and run.transcript and run.transcript.overflows:
+            writer.gap = _OVERFLOWS
+        elif writer and step and run.transcript:
             with self._logging():
                 step.weights = step.weights or self._pack(writer, gradient.step)
                 self._write(writer, step, run.transcript, run)
@@ -296,6 +299,8 @@ class ReplayLog:
         if weights.has_own_sums and transcript and transcript.after_sums.result() is None:
             unfit = unfit or CHANGES_SUMS
         other_bytes = sum(each.nbytes for each in step.tensors) if step else 0
+        other_bytes += transcript.answers_bytes if transcript else 0
+        unfit = unfit or _OVERFLOWS * bool(transcript and transcript.overflows)
         read_bytes = transcript.read_bytes if transcript else 0
         read_bytes += sum(local(g).nbytes for each in weights.replicated_gradients() for g in each)
         mine = weights.slice_bytes, weights.width, other_bytes, read_bytes, run.recorder.arithmetic
