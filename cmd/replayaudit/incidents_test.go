@@ -150,3 +150,18 @@ func TestACheckpointListsTheClearancesThatAnswerItsFoldersNotes(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStepIsClearedFromAnotherRunsLogInTheSamePlace(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t).name(2)
+	folder, old := r.job("run").Membership.Folder, r.job("run").Run
+	fixture.Must(t, os.Rename(folder, folder+".old"))
+	fixture.NewJob(t, "run", folder)
+	fixture.Log(t, folder, 1, 8, fixture.Chip("run", 0), fixture.Chip("run", 1), fixture.Chip("run", 2))
+	for code, words := range map[int]string{exitFinding: r.lookBack("s0"), exitUsage: r.testHost("s0", "s0")} {
+		expect(t, strings.Replace(words, " run", " "+old, 1), code, "does not hold the run")
+	}
+	if said := expect(t, "status "+old+r.service, exitFinding, "DOUBTFUL"); strings.Contains(said, "matched") {
+		t.Error(said)
+	}
+}
