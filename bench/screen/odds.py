@@ -144,8 +144,10 @@ def trial_or_failure(oracles: dict[tuple[str, str], Any], seed: int) -> dict[str
     try:
         return trial(oracles, seed)
     except Exception:
-        print(failure := traceback.format_exc(), flush=True)
-        return {"seed": seed, "failure": failure}
+        # An error may send a token to another expert in only one pass, and PyTorch then raises.
+        is_routed = "CheckpointError" in (failure := traceback.format_exc())
+        print(found := {"seed": seed, "crash" if is_routed else "failure": failure[-500:]})
+        return found
 
 
 def oracle_of(job: tuple[str, str]) -> dict[int, Any]:
@@ -155,12 +157,12 @@ def oracle_of(job: tuple[str, str]) -> dict[int, Any]:
 
 
 def summary(trials: list[dict[str, Any]]) -> dict[str, int]:
-    total = Counter(failures=sum("failure" in each for each in trials))
-    for each in (each for each in trials if "failure" not in each):
+    total = Counter(chips=len(trials), failures=sum("failure" in each for each in trials))
+    total["crashed the job, and went unnamed"] = sum("crash" in each for each in trials)
+    for each in (each for each in trials if "named" in each):
         first = each["caught"][0] if each["caught"] else FAULTS
         total.update(
             {
-                "chips": 1,
                 "named": each["named"],
                 "faults before a suspicion": min(first + 1, FAULTS),
                 "caught of those": bool(each["caught"]),
