@@ -10,7 +10,8 @@ import dataclasses
 import functools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from types import MemberDescriptorType, ModuleType, SimpleNamespace
+from itertools import filterfalse
+from types import MemberDescriptorType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
@@ -66,9 +67,9 @@ def left_by_a_run(
         found.add(name, buffer, any_size=True)
     for prefix, module in state.named_modules:
         if not isinstance(module, nn.parallel.DistributedDataParallel):
-            for name, value in list(vars(module).items()):
-                if name not in _OF_EVERY_MODULE:
-                    found.add(f"{prefix}{name}", value, any_size=isinstance(value, Tensor))
+            for name in [*filterfalse(_OF_EVERY_MODULE.__contains__, space := vars(module))]:
+                value = space.get(name)
+                found.add(f"{prefix}{name}", value, any_size=isinstance(value, Tensor))
     for name, value in variables:
         found.add(f"the variable {name}", value, any_size=False)
     others, known = _Found(), set(map(id, found.values.values()))
@@ -85,6 +86,8 @@ class _Found:
     def __init__(self) -> None:
         self.values: dict[Place, Value] = {}
         self._room_bytes = MAX_TOTAL_BYTES
+        #: By `id`, the attributes that it has looked into. Many modules share one configuration.
+        self._opened: dict[int, Any] = {}
 
     def add(self, name: str, value: Any, any_size: bool, which: str = "", depth: int = 0) -> None:
         if isinstance(value, int | float):
@@ -95,7 +98,11 @@ class _Found:
         elif isinstance(value, np.ndarray | np.generic):
             if not value.dtype.hasobject and (any_size or self._fits(value.nbytes)):
                 self._keep(name, which, draw(value.tobytes()))
-        elif depth < MAX_DEPTH:
+        elif depth < MAX_DEPTH and type(value) not in (NoneType, str):
+            if not depth and not any_size and dataclasses.is_dataclass(type(value)):
+                if id(value) in self._opened:
+                    return
+                self._opened[id(value)] = value
             items = _items_of(value, opens_objects=name.startswith(_RESULT))
             for key, item in items[-MAX_ITEMS:]:
                 few = MAX_ITEMS if isinstance(key, str) else MAX_NAMED_ITEMS
@@ -262,20 +269,18 @@ class Leftovers:
 
     def beginnings(self) -> int:
         """A hash of all that the function found there, and had not written itself."""
-        found, before = list[tuple[Place, int]](), dict[Place, int]()
-        for look in self._looks:
+        found, before = list[str](), dict[Place, int]()
+        for look in self._looks[:-1]:
             now = dict(zip(look.places, map(int, look.fingerprints), strict=True))
-            found += () if look.counts else sorted(now.items() - before.items())
+            new = () if look.counts else now.items() - before.items() if before else now.items()
+            found += sorted(f"{name} {which} {value}" for (name, which), value in new)
             before = now
-        return draw(repr(found))
+        return draw(ascii(found))
 
     def tensors(self) -> tuple[set[int], set[int]]:
         """The fingerprints of those that the run has made or changed, and of all that it left."""
         looks = self._looks[-1:]
-        pairs = (
-            pair for each in looks for pair in zip(each.places, each.fingerprints, strict=True)
-        )
-        left = {int(value) for place, value in pairs if place in looks[0].forms}
+        left = {int(value) for each in looks for value in each.fingerprints[: len(each.forms)]}
         return {each.value for each in self._changes() if each.is_tensor}, left
 
     def _changes(self) -> Iterator[_Change]:
