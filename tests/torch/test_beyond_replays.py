@@ -199,3 +199,15 @@ def test_only_a_replayer_with_the_very_same_error_matches_a_wrong_step(tmp_path)
     assert look_back(tmp_path, *job, hosts=["cousin"])[FAULTY_STEP] != "matches"
     assert look_back(tmp_path, *job) == ALL_MATCH | {FAULTY_STEP: "differs"}
     assert_only_screened(tmp_path, ending, *job, screen=None)
+
+
+def job_on_shifted_hosts(me, *args):
+    os.environ["REPLAYAUDIT_HOST"] = f"h{me.rank + 1}"
+    accumulating_job(me, *args)
+
+
+def test_a_named_cpu_worker_puts_in_doubt_what_it_did_under_another_number(tmp_path):
+    assert run(tmp_path, accumulating_job, "ddp", "").recommended == STEPS
+    ending = run(tmp_path, job_on_shifted_hosts, "ddp", "aten::mm", True, [7], 8, replay_share=1)
+    assert ending.named == {"h1"}
+    assert not ending.recommended

@@ -75,7 +75,8 @@ def _look_up(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -
     launches = world.folder.launches(work.attempt, world.lineage.last_passed_sample)
     for chip in {chip.serial: chip for chip in chips}.values():
         its = [launch for launch in launches if launch.may_have_had(chip.serial)]
-        first = its[0].first_attempt if its else work.attempt
+        renumbered = [launch for launch in launches if launch.had_processors_of(chip.serial)]
+        first = min((each.first_attempt for each in its + renumbered), default=work.attempt)
         doubt = Doubt(
             chip=chip, at=Point(attempt=work.attempt, step=work.step), first_attempt=first
         )

@@ -46,6 +46,11 @@ class Launch:
     def may_have_had(self, serial: str) -> bool:
         return not self.serials or f"\0{serial}\0".encode() in self.serials
 
+    def had_processors_of(self, serial: str) -> bool:
+        """For a CPU worker, whose serial has its local rank: whether any ran on the same host."""
+        worker = re.fullmatch(r"(.+/cpu)\d+", serial)
+        return worker is not None and f"\0{worker[1]}".encode() in self.serials
+
 
 class Attempts:
     def __init__(self, path: Path | str) -> None:
