@@ -19,6 +19,7 @@ nav:
       - docs/operations.md
       - docs/recovery.md
       - docs/replay-log.md
+      - docs/looking-back.md
       - docs/runbook.md
       - docs/security.md
   - Reference:

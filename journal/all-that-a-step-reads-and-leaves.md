@@ -1,0 +1,42 @@
+# All that a step reads and leaves
+
+**The problem.** The first replayer compared gradients, persistent buffers and what was sent. Independent reviews got it to clear a chip that had erred in a cached table, in a returned loss and in a count of experts' tokens.
+They also got idle spares to send a healthy run back: the function read a variable that the replayer had at its first value, and that mattered only to one rank's batch, so the control matched.
+
+## What it leaves
+
+| option | result |
+|---|---|
+| Add each kind as it is found | Three kinds had been found, and arguments and broadcasts turned up while this was written |
+| Log all that a sample compares | Samples walk all that the function can reach. That walk is two thirds of a small Llama's replay |
+| **Log what is near, and have the replayer look for any other write** | Chosen. The job takes `left_by_a_run` without the walk. The replayer runs the same code, undoes what was compared, and asks `Reach` whether anything still differs |
+
+Values are compared as changes, so the replay must begin with the same ones. The log therefore has the variables' values too.
+A timer can never match. Three runs that give three values, while every tensor stays the same, show that a number has no right value. Tensors are never excused so, or a flaky replayer could excuse a loss.
+A cache that a library fills looks like any other write. A second run would tell the two apart, except for `best = min(best, loss)`. So it keeps the doubt.
+
+A script may skip its counting while `audit.replaying`. A replayer tells it what the job did, which is False unless the job went on with a rerun.
+
+## What it reads
+
+To restore every logged value would copy the chip's errors into the replay, and a rank's own place in the job too.
+
+- A tensor is restored if a logged step made it, or another host had the same. Any other keeps the replayer's own value. That needs no flag: a match shows that the value was right or unused.
+- A variable is restored once the job has changed it, or if another host has the same. The second rule is for restarts, where a job begins with a value that step 0 did not have.
+
+A difference counts only if the values that the run began with have the logged hash, and its operators and compiled kernels are the job's. The script must also name no library's object, clock, file or environment.
+That errs on the safe side at little cost. The other steps are still cleared, and the job repeats from the last checkpoint before the step either way. It loses only the idle spares' early warning.
+It does not see a script that changes a variable in a library's module, if only one rank's batch depends on that.
+
+## Wrong guesses
+
+- We expected to need a flag for inputs that rest on the chip's word. Leaving them out of the replay is simpler, and clears more.
+- Lightning's adapter returned its metrics' totals, which no lone step can repeat. It now returns only what a scheduler goes by.
+- A control could not match if the chip was the root of a broadcast, since the replayer poses as that root. Controls now take the logged result.
+
+## Cost
+
+In the job, for a Llama of 80 layers and 1,047 modules, the first version took 72 ms of the host in each step of one micro-batch. Most went on one configuration, which it opened again for each module that has it.
+Opening that once cut 7,546 values to 3,172, and the time to 32 ms. Both are the best of 15 runs on a busy machine, whose load differed. The log's forecast does not count this time.
+
+A replayer could keep its walk from step to step, and would then be up to three times as fast on a small model. It was not built, since [the target](../docs/results.md) is met without it.
