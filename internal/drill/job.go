@@ -39,7 +39,7 @@ type job struct {
 
 	// What the trainer and the injector have said.
 	seen          map[lineKey]bool
-	attempt       int
+	stoppedIn     int // The attempt of this launch's last alarm, or else its first. A rescue may begin a later one.
 	step, highest int
 	loss          float64
 	checkpoints   []history.Record

@@ -88,13 +88,16 @@ func (j *job) recordLine(w *worker, l line) moment {
 	switch l.Kind {
 	case "attempt":
 		resumed := !j.begun && j.restarts > 0 || j.OnNamed != "replace_and_resume"
-		j.attempt = l.Attempt
+		if !j.begun {
+			j.stoppedIn = l.Attempt
+		}
 		j.begun, j.step, j.stepAtNaming = true, l.FromStep, min(j.stepAtNaming, l.FromStep)
 		j.logf("attempt", "attempt %d trains from step %d to %d", l.Attempt, l.FromStep+1, j.Steps)
 		if resumed {
 			return moment{on: "resumed"}
 		}
 	case "alarm":
+		j.stoppedIn = max(j.stoppedIn, l.Attempt)
 		j.logf("alarm", "alarm in step %d: %s", l.Step, l.Reason)
 		return moment{on: "alarm", step: l.Step}
 	case "stopped":

@@ -263,10 +263,10 @@ func (j *job) replaceLoneSuspects(ctx context.Context) (swapped bool) {
 	if j.OnNamed != "replace_and_resume" || locked(j, func() bool { return len(j.spares) == 0 }) {
 		return false
 	}
-	stoppedIn := locked(j, func() uint32 { return uint32(j.attempt) })
+	stoppedIn := locked(j, func() uint32 { return uint32(j.stoppedIn) })
 	var cases []*api.Case
 	j.awaitResumePoint(ctx, rescueTimeout, func(*api.NewestCleanResponse) bool {
-		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() != stoppedIn })
+		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() < stoppedIn })
 		return len(cases) > 0
 	})
 	for _, c := range cases {

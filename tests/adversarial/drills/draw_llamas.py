@@ -91,6 +91,8 @@ def scenario(seed):
     events = [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))]
     if seed >= REAL_MODELS_FROM:
         make_real(r, job, faults)
+    if "audit" not in job and any(untraced(each) and each["bits"] == [0] for each in faults):
+        job["level"] = "full"  # Between samples, only that sees the lowest bit of a float32 sum.
     nodes, drain_s = 1, 4
     if seed >= FAILING_NODES_FROM:
         nodes, drain_s = 3, 8

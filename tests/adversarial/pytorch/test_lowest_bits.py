@@ -45,7 +45,7 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
 
 @pytest.mark.parametrize(("parallel", "output", "elements"), [f for f in FLIPS if "sum" in f[1]])
 def test_the_lowest_bit_of_a_sum_stops_the_job(tmp_path, service, parallel, output, elements):
-    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310, level="full")
     spare_from_samples(job, 3)
     assert job.train(lowest_bit(output, elements)).codes == {STOPPED}
     assert (job.named, max(job.grades)) == ([], "attempt-1-step-2")
