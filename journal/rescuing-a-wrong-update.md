@@ -29,3 +29,13 @@ On idle cores, in three runs, the verdict was 0.3 s less to 0.5 s more from the 
 
 With these fixes and [that of an abort at exit](bug-gloo-aborts-a-job-at-its-exit.md), all 50 seeds of the campaign held. They ran in three batches, as the first ran out of time.
 A job of 64 ranks and 2,000 steps did not finish in eight minutes on 32 idle cores, so clearing was measured on 64 steps. That is only two tasks, which says nothing of eight replayers.
+
+## What the script has made of the wrong weights
+
+An independent review found that the replicas' state was not enough. A script evaluated the wrong weights, and kept the loss in `extra`. The rescue had right weights and that wrong number, and was offered. A repair had always had the same hole.
+
+Reads cannot be seen once the optimizer has stepped, so the rule is cautious. Replicas mend nothing if a product has run since, if the state was written, or if any value has changed that could have come from the weights. Schedules that count steps, loaders and scalers cannot. **The cost:** a job with a counter of its own in `extra` now stops, even with `on_error="repair"`. A framework's job that stops gets no such rescue, since its scores are out of sight.
+A third run needs none of this, as the script never sees the wrong values.
+
+The same review found an older hole. A script that broadcasts or averages the weights after the step made the replicas equal before their vote, and the update had run only once. The tally now also compares the optimizer's own outputs.
+If those differ though the inputs were equal, the vote names the chip. If the inputs differ too, as when replicas average steps of their own, their updates run twice from then on. A start's first update always does.
