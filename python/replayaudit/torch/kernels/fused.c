@@ -123,3 +123,16 @@ static void run_lanes(void *shared) {
 void run(struct job *job) {
     job->lane_count > 1 ? ((struct torch *)job->torch)->parallel(run_lanes, job, job->lane_count, 0) : run_lanes(job);
 }
+
+static void note_mode(void *modes) {
+    volatile float least = 0x1p-126f, denormal = 0x1p-130f;
+    union { float value; uint32_t bits; } made = {least / 2}, used = {denormal * 0x1p30f};
+    __atomic_fetch_or((int *)modes, 1 << (!made.bits + 2 * !used.bits), __ATOMIC_RELAXED);
+}
+
+// Whether all threads treat denormal results and operands alike. Each has a switch of its own.
+int treat_denormals_alike(uintptr_t torch, unsigned threads) {
+    int modes = 0;
+    ((struct torch *)torch)->parallel(note_mode, &modes, threads, 0);
+    return !(modes & (modes - 1));
+}

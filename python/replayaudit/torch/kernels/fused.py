@@ -52,6 +52,7 @@ _ffi.cdef("""
         int64_t argument_count, tensor_count, lane_count, piece;
     };
     void run(struct job *);
+    int treat_denormals_alike(uintptr_t, unsigned);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfused.so")))
 
@@ -65,6 +66,16 @@ class Piece(NamedTuple):
     seconds: dict[int, Tensor]
     #: Whether PyTorch raised an error instead.
     failed: bool
+
+
+def threads_compute_alike() -> bool:
+    """Whether an element's result is the same whichever thread gets it.
+
+    `torch.set_flush_denormal` reaches only its own thread, and those that start later.
+    """
+    if (threads := torch.get_num_threads()) == 1:
+        return True
+    return bool(_torch() and _native.treat_denormals_alike(ctypes.addressof(_torch()), threads))
 
 
 def arguments_of(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Any] | None:
