@@ -29,7 +29,7 @@ def time_steps(options, parallel, mode):
     """For each kind of job, its steps by phase. Also the audited job's time by part."""
     kinds = ["unchanged", "deterministic", "audited", *options.old]
     steps, parts = {kind: {} for kind in kinds}, {}
-    rare = () if options.pretend else ("sample", "save")
+    rare = () if options.pretend else ("sample",) if options.brief else ("sample", "save")
     options.review = options.warm + options.rounds + 2 * len(rare)
     with turns.jobs(options, parallel, mode, kinds) as started:
         jobs = dict(zip(kinds, started, strict=True))
@@ -39,16 +39,18 @@ def time_steps(options, parallel, mode):
             first = len(steps["audited"].get(phase, ())) % len(among)
             among = among[first:] + among[:first]
             found = turns.steps_by_turns([jobs[kind] for kind in among], order)
+            print(phase, *(f"{each.wall_s:.2f}" for each in found), file=sys.stderr)
             for kind, step in zip(among, found, strict=True):
                 steps[kind].setdefault(phase, []).append(step)
 
+        jobs["unchanged"].step()  # Its kernels are then in the compiler's cache for all others.
         for _ in range(options.warm):
-            run("start", "start")
+            run("start", "start", kinds[1:])
         for _ in range(options.rounds):
             run("usual")
         for phase in rare:
-            run(phase, phase, kinds[1:])
-            run(phase, "", kinds[1:])  # It has the update's part of a sample, or a save's writing.
+            for order in phase, "":  # The second has the update's part, or a save's writing.
+                run(phase, order, kinds[1:3] if options.brief else kinds[1:])
         percent, _, sheds_hashes = [*steps["audited"].values()][-1][-1].plan
         phases = list(rank.LOTS) if percent < 100 else ["checksums"] * sheds_hashes
         for phase in phases * options.rounds:
@@ -123,7 +125,8 @@ def measure(options, parallel, mode):
     results = {}
     for kind, own in steps.items():
         costs, last = Costs(own, deterministic, unchanged), [*own.values()][-1][-1]
-        notes = f"sample {costs.sample:.1f} save {costs.save:.1f} start {costs.start:.1f}"
+        rare = (each for each in ("sample", "save", "start") if each in own)
+        notes = " ".join(f"{each} {getattr(costs, each):.1f}" for each in rare)
         notes += " log" * last.logs + " OUTLIER" * any(step.replayed for step in own["usual"])
         rows = {"all" if kind == "audited" else Path(kind).name: (rank.EVERY_CHECK, notes)}
         if kind == "audited":
@@ -144,6 +147,9 @@ def parser_of_options():
     # Shows where the time goes. Off, as it takes one more step; give it when you look for savings.
     # Gain not measured; no journal entry.
     parser.add_argument("--account", action="store_true", help="of one more audited step, by part")
+    # Saves a quarter of the steps. Off, as it leaves out checkpoints, which cost under 0.2 points;
+    # give it where steps are long. See journal/timing-jobs-as-users-have-them.md.
+    parser.add_argument("--brief", action="store_true", help="no saves, nor samples of `--old`")
     parser.add_argument("--old", nargs="*", default=[], help="built checkouts, to take turns too")
     parser.set_defaults(pin=True, layers=1, modes=["compiled"])
     return parser
