@@ -33,3 +33,8 @@ These are ms for fused AdamW on 50 million weights: medians and ranges of five r
 **A wrong guess.** We expected one thread to gain half. Its slices had fitted the last cache already, and what is left is arithmetic: by `perf`, 28% is Adam's two runs, 38% hashes, 16% copies, and most of the rest the dispatcher.
 
 Sampled steps now have slices of 2^19 elements again, since there the longer ones had cost 5 points of peak memory.
+
+## Threads that differ
+
+An independent review found other bits than the unaudited job's after a late `torch.set_flush_denormal(True)`. That reaches only its own thread, and slices of either kind give elements to other threads than the whole call does.
+Each update now asks all threads how they treat denormals, and is not sliced if they differ.
