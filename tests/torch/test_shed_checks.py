@@ -13,9 +13,10 @@ from replayaudit.standin.worker import FINISHED
 from replayaudit.torch import clocks
 from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.screen.levels import Shed
+from tests.support.open_bugs import StillOpenError, promise
 from tests.torch import budget_jobs, llama_jobs, logged_jobs
 from tests.torch.budget_jobs import CHECKED, REVIEWED, THIN, TIMED
-from tests.torch.small_jobs import NOW, flip, override, run
+from tests.torch.small_jobs import NOW, Ending, flip, override, run
 
 HASHES = Shed.GATHERS | Shed.RESULTS
 ALL = HASHES | Shed.PRODUCTS
@@ -139,7 +140,8 @@ def test_a_damaged_gather_that_is_not_hashed_shows_in_the_recomputation_and_name
 def test_looking_back_finds_an_error_that_a_step_without_checksums_missed(tmp_path):
     args = 10, [(7, LAST)], "usual", "ddp"
     assert run(tmp_path, job, *args, replay_log=True).strikes == 1
-    results = logged_jobs.replay(tmp_path, 10, (), *args[2:], stretches=[(1, 0, 10)], script=job)
+    never = [(0, LAST)]  # The replayer has the job's kernels, but no fault.
+    results = logged_jobs.replay(tmp_path, 10, never, *args[2:], stretches=[(1, 0, 10)], script=job)
     assert logged_jobs.findings(results) == dict.fromkeys(range(1, 11), "matches") | {7: "differs"}
 
 
@@ -162,3 +164,24 @@ def test_steps_of_every_kind_keep_their_bits_and_are_proved(
     assert any(each.shed & Shed.PRODUCTS and each.shed & Shed.RESULTS for each in entries)
     assert job.train(verify="attempt-1-step-10").codes == {FINISHED}
     assert job.grades["attempt-1-step-10-verified"] == "clean"
+
+
+def misrouting(me):
+    model = budget_jobs.spread(budget_jobs.transformer("experts"), "fsdp", me.size)
+
+    def strike(result):
+        if me.rank == 1 and NOW["step"] == 3 and result.shape[1] == 2 and not NOW["strikes"]:
+            result[:, 0], NOW["strikes"] = 100, 1  # The router sends every token to one expert.
+
+    override("aten::mm", after=strike)
+    me.train(model, lambda rows: budget_jobs.loss_of(model, rows).backward())
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="PyTorch raises before the tally")
+def test_an_error_that_changes_the_routing_of_a_recomputed_layer_leaves_a_suspect(tmp_path):
+    try:
+        ending = run(tmp_path, misrouting)
+    except AssertionError as error:
+        assert "CheckpointError" in str(error)
+        ending = Ending(tmp_path / "run", "", set(), {}, 1)
+    promise(ending.named | ending.listed_suspects == {"h1"})
