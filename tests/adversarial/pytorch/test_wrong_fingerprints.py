@@ -1,8 +1,13 @@
 """A chip whose fingerprints go wrong, alike in every run of a call, is named by a sample."""
 
+import json
+import re
+from zipfile import ZipFile
+
 import pytest
 
 from replayaudit.standin.worker import STOPPED
+from replayaudit.torch.replay.bundle import FACTS
 from tests.support.keys import fix_key
 from tests.torch.llama_jobs import Job, final
 
@@ -13,11 +18,22 @@ pytestmark = [
         ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
     ),
 ]
+#: AdamW's last writes to its two moments and the weights. The state keeps their fingerprints.
+PRINT_OF_THE_STATE = r"aten\.(lerp|addcmul|addcdiv)_\.\w+"
 
 
 def misprints(onset):
     wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": onset, "every": 1}
     return wrong | {"on_recompute": "identical"}
+
+
+def named_calls(folder):
+    """The ranks' own output reaches only the first test of a process, so this reads their files."""
+    names = []
+    for path in folder.glob("evidence/*.call"):
+        with ZipFile(path) as file:
+            names.append(json.loads(file.read(FACTS))["operator"])
+    return " ".join(names)
 
 
 def test_no_other_chip_is_named_between_samples(tmp_path, service, parallel, on_named, onset, key):
@@ -37,10 +53,14 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     assert [chip for chip, _ in job.named] == ["h1w0"]
     if on_named == "repair":
         assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
-    else:  # Wrong prints that were put right taint nothing. The one that names it may.
+    else:  # A wrong print taints unless the step is redone, or replicas agree on the state.
         earlier, later = set(), set()
         for name, grade in job.grades.items():
             (earlier if int(name.split("-")[-1]) < job.named[0][1] else later).add(grade)
         redone = any(not name.startswith("attempt-1-") for name in job.grades)
-        assert (earlier, later) == ({"screened"}, {"screened" if redone else "tainted"})
+        kept = parallel == "fsdp" or re.search(PRINT_OF_THE_STATE, named_calls(tmp_path / "run"))
+        assert (earlier, later) == (
+            {"screened"},
+            {"tainted" if kept and not redone else "screened"},
+        )
     assert final(record) == job.unaudited()
