@@ -364,3 +364,23 @@ def test_a_claim_that_an_earlier_release_kept_is_read_and_matches():
     kept = StepClaim.unpack("[[0,4],[5,6],[7,7],[11,12],[1,2],[0,0],9]")
     now = StepClaim([0, 4], [5, 6], [7, 7], [11, 12], [1, 2], [0, 0], 9, {"its result": 1})
     assert kept.digest() == now.digest() and StepClaim.unpack(now.pack()) == now
+
+
+def keeps_a_tensor_of_a_transform(me, transform):
+    model, kept = DDP(mlp()), SimpleNamespace(row=None)
+
+    def keep(row):
+        kept.row = row * 2
+        return row.sum()
+
+    def function(rows):
+        getattr(torch.func, transform)(keep)(rows)
+        model(rows).square().mean().backward()
+
+    me.train(model, function, count=3)
+
+
+@pytest.mark.parametrize("transform", ["vmap", "grad"])
+def test_a_tensor_that_escapes_from_a_transform_stops_no_job(tmp_path, transform):
+    got = run(tmp_path, keeps_a_tensor_of_a_transform, transform, ranks=2)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 3, set())
