@@ -44,7 +44,7 @@ We take the lower, allow for checksums that catch 99% and not all, and give no c
 The one chip that went unnamed showed a gap which has nothing to do with the budget. Its error sent a token to another expert in one of a layer's two runs, and PyTorch raised `CheckpointError` before any tally.
 
 A job with nothing patched ran 1,500 steps, and lost a rank at step 1,250. It had every check for 1,000 steps, and then checksums in 328 of 500. It shed again from the fourth step after its restart, and ended with an unaudited job's bits.
-We also forced shedding on 77 existing tests of healthy jobs and frameworks. None raised a false alarm. Three failed as they must: two demand that all products be checked, and one that a recomputed product's first error name its chip.
+We also forced shedding on 77 existing tests, most of them of healthy jobs and frameworks. None raised a false alarm. Three failed as they must: two demand that all products be checked, and one that a recomputed product's first error name its chip.
 
 ## Which results can go without a hash
 
