@@ -10,6 +10,7 @@ import json
 import math
 import sys
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 
@@ -36,6 +37,20 @@ def certificates_in(answer):
 
 def verdicts_in(answer):
     return {each["id"]: each | {"repaired": None} for each in answer["body"].get("verdicts", ())}
+
+
+def look_backs_in(command):
+    runs = command["body"].get("runs", ()) if command["args"][0] == "status" else ()
+    return [each for run in runs for each in run.get("look_backs", ())]
+
+
+def cleared_by(look_back):
+    stretches = look_back.get("gradients_matched", ())
+    return {n + 1 for each in stretches for n in range(each.get("after", 0), each["through"])}
+
+
+def errors_of(look_back):
+    return {(look_back["chip"]["host"], each["step"]) for each in look_back.get("differed", ())}
 
 
 class Run:
@@ -272,6 +287,52 @@ class Run:
                 if step >= first and (each["grade"] == "clean" or first == 1):
                     yield 46, f"the job goes back to step {first - 1}, behind a certified one"
 
+    def looking_back(self):
+        """A chip errs in each attempt that has it run one of its steps, so numbers tell them."""
+        struck = {(each["host"], each["step"]) for each in self.of["struck"]}
+        found = {}  # each error, and when any client first had it
+        for command in self.of["command"]:
+            shown = set()
+            for each in look_backs_in(command):
+                host, shown = each["chip"]["host"], shown | errors_of(each)
+                for step in cleared_by(each):
+                    if (host, step) in struck:
+                        yield 124, f"step {step} of {host} is cleared, though it erred there"
+                    if any(x["host"] == host and x["step"] == step for x in self.lost(command)):
+                        yield 127, f"step {step} is cleared, though nothing could replay it"
+            for host, step in shown - struck:
+                yield 125, f"step {step} of {host} is called wrong, and was right"
+            found = dict.fromkeys(shown, command["t"]) | found
+            is_status = command["args"][0] == "status" and command["body"].get("runs")
+            for error, seen in found.items() if is_status and is_fresh(command) else ():
+                if seen < command["sent"] and error not in shown:
+                    yield 128, f"the error in step {error[1]} has been forgotten"
+        for seen in self.of["checks see"]:
+            for _, verdict in self.verdicts.values():
+                if verdict["step"] not in seen["steps"]:
+                    yield 126, f"{verdict['host']} is named for a step that only replays saw"
+
+    def lost(self, command):
+        """The steps that nothing could replay, from the first look back to that command."""
+        return (x for x in self.of["beyond replay"] if command["t"] < x["t"])
+
+    def recovery(self):
+        steps = grouped(self.of["trained"], "launch").values()
+        spans = sorted((min(x["at"] for x in each), max(x["at"] for x in each)) for each in steps)
+        if any(later[0] < earlier[1] for earlier, later in pairwise(spans)):
+            yield 131, "two jobs trained at once"
+        for each in self.of["supervise ended"]:
+            last = [x["state"] for x in self.of["finished"] if x["t"] < each["t"]][-1:]
+            if each["code"] != 0:
+                yield 129, f"`supervise` exits with {each['code']}"
+            elif last != [self.job["reference"][str(self.job["steps"])]]:
+                yield 129, "`supervise` exits with 0, on other bits than the reference"
+        for _ in self.of["nothing to redo"]:
+            launches = Counter(n for each in steps for n in {x["step"] for x in each})
+            wrong = {each["step"] for each in self.of["struck"]}
+            if redone := {step for step, count in launches.items() if count > 1} - wrong:
+                yield 130, f"step {min(redone)} was right, and was done again"
+
     def watching(self):
         """One watcher went from node to node with its cursor. It must have each event once."""
         events = [each["body"] for each in self.of["event"]]
@@ -291,7 +352,7 @@ class Run:
 
     def broken(self):
         rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
-        rules += self.unproved_work, self.lone_suspects
+        rules += self.unproved_work, self.lone_suspects, self.looking_back, self.recovery
         rules += self.supervision, self.watching, self.own_service
         return {finding for rule in rules for finding in rule()}
 
@@ -332,6 +393,15 @@ def forgeries(runs):
     def accuse(line):
         line["body"]["verdicts"][0] |= {"id": "another", "host": "a-healthy-host"}
 
+    def has_looked_back(line):
+        return line["kind"] == "command" and any(map(errors_of, look_backs_in(line)))
+
+    def clear_all(line):
+        look_backs_in(line)[0]["gradients_matched"] = [{"attempt": 1, "through": 1000}]
+
+    def blame_step_0(line):
+        look_backs_in(line)[0]["differed"].append({"attempt": 1, "step": 0})
+
     sound = [run for run in runs if run.of["struck"] and not run.broken()]
     for name, promise, fits, forge in (
         ("a lost verdict", 6, has("verdicts"), lambda line: line["body"].clear()),
@@ -340,6 +410,8 @@ def forgeries(runs):
         ("a healthy chip named", 1, has("verdicts"), accuse),
         ("a corrupt `clean`", 2, is_read("files"), lambda line: line.update(state="0")),
         ("a corrupt resume point", 4, is_read("recommended"), lambda line: line.update(state="0")),
+        ("a wrong step cleared", 124, has_looked_back, clear_all),
+        ("a right step called wrong", 125, has_looked_back, blame_step_0),
     ):
         if run := next((each for each in sound if any(map(fits, each.lines))), None):
             lines = json.loads(json.dumps(run.lines))
@@ -377,6 +449,7 @@ def main(path):
         "chip faults": len(whole["struck"]),
         "answers": sum("error" not in each["body"] for each in whole["answer"] + whole["command"]),
         "verdicts": sum(len(run.verdicts) for run in runs.values()),
+        "look backs": len({x["id"] for each in whole["command"] for x in look_backs_in(each)}),
         "certificates": sum(len(run.certificates) for run in runs.values()),
         "checkpoints read": sum(bool(each["state"]) for each in whole["files"]),
     }

@@ -39,7 +39,7 @@ class Job:
         self.step, self.has_trained, self.launches, self.supervised_pid = 0, False, [], None
         #: Whether the job and the commands go on from what a faulty chip has worked on.
         self.accepts_doubtful = False
-        self.cursor, self.watching = 0, threading.Lock()
+        self.cursor, self.watching, self.failed_replayers = 0, threading.Lock(), set()
         self.home.mkdir()
         self.edit_limits()
         with LOCKS[key := json.dumps(spec)]:
@@ -69,7 +69,7 @@ class Job:
             variables["REPLAYAUDIT_SERVICE"] = self.service
             variables["REPLAYAUDIT_SPOOL"] = str(self.home / "spools")
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-        if self.fault:
+        if "host" in self.fault:
             self.record("armed", host=self.fault["host"])
         env, self.heard = os.environ | variables, time.time()
         process = psutil.Popen(list(map(str, command)), cwd=self.home, env=env, **pipes)
@@ -84,6 +84,12 @@ class Job:
                     line = json.loads(text[text.index('{"kind"') :])
                 if line.get("kind") == "step":
                     self.step, self.heard, self.has_trained = line["step"], time.time(), True
+                    if (
+                        self.spec.get("logged")
+                        and self in self.cluster.jobs
+                        and not line["verifier"]
+                    ):
+                        self.record("trained", **{k: line[k] for k in ("step", "launch", "at")})
                     is_first = self.launches and "first_step" not in self.launches[-1]
                     if is_first and not line.get("verifier"):
                         self.launches[-1]["first_step"] = line["step"]
@@ -92,6 +98,8 @@ class Job:
                 log.write(text)
                 if line.get("kind") == "struck":
                     self.record("struck", host=line["host"], step=line["step"])
+                elif line.get("kind") == "replayer failed":
+                    self.failed_replayers.add(line["host"])
                 elif line.get("kind") == "launched":
                     self.supervised_pid = line["pid"]
                     self.launches.append({"hosts": line["hosts"].split(","), "since": self.heard})
@@ -189,7 +197,7 @@ class Job:
     def supervise(self, spares, *flags):
         """Starts `supervise`. The job's command first says which hosts it was given."""
         line = '{"kind": "launched", "hosts": "%s", "pid": %d}'
-        say = f"""[ "$REPLAYAUDIT_VERIFY" ] || printf '{line}\\n' """
+        say = f"""[ "$REPLAYAUDIT_VERIFY$REPLAYAUDIT_LOOK_BACK" ] || printf '{line}\\n' """
         command = "sh", "-c", say + '"$REPLAYAUDIT_HOSTS" $$; exec "$@"', "-", *self.script()
         hosts = "--hosts", ",".join(self.hosts + spares), "--need", self.size
         options = "--folder", self.folder, *hosts, *flags

@@ -14,6 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+from tests.promises import recoveries
 from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
@@ -566,4 +567,10 @@ STORIES = ONCE | {
     "own_service_repairs": own_service_repairs,
     "named_in_another_run": named_in_another_run,
     "chip_changes_hosts": chip_changes_hosts,
+    "looked_back_by_hand": partial(recoveries.by_hand, spec=TORCH, erred_before=False),
+    "earlier_error_found_by_hand": partial(recoveries.by_hand, spec=TORCH, erred_before=True),
+    "recovers_with_no_step_redone": partial(recoveries.with_no_step_redone, spec=TORCH),
+    "recovers_from_an_earlier_error": partial(recoveries.from_an_earlier_error, spec=TORCH),
+    "recovers_without_a_log": partial(recoveries.without_a_log, spec=TORCH),
+    "idle_spares_fail": partial(recoveries.idle_spares_fail, spec=TORCH),
 }

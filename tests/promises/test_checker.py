@@ -27,6 +27,10 @@ def sound_record():
     settled["recommendation"] = offer
     fault = {"fault": "kill", "nodes": ["n1"], "began": 0, "healed": 50, "recovered": True}
     change = {"change": "add", "node": "n3", "done": True, "recovered": True}
+    look_back = {"id": "l", "chip": {"host": "h2"}, "differed": [{"attempt": 1, "step": 15}]}
+    look_back["gradients_matched"] = [{"attempt": 1, "through": 10}]
+    status = {"kind": "command", "args": ["status"], "code": 1}
+    status["body"] = {"runs": [{"look_backs": [look_back]}]}
     lines = {
         "start": {"kind": "node started", "node": "n0", "run": None},
         "job": {"kind": "job", "story": "story", "steps": 20},
@@ -45,6 +49,15 @@ def sound_record():
         "result": {"kind": "result", "promise": 36, "what": "exit code", "got": 0, "want": [0]},
         "command": {"kind": "command", "args": ["resume"], "code": 0, "body": offer},
         "settled": {"kind": "settled", **settled},
+        "checks see": {"kind": "checks see", "steps": [15]},
+        "beyond replay": {"kind": "beyond replay", "host": "h2", "step": 9},
+        "first status": status,
+        "status": status.copy(),
+        "stopped": {"kind": "trained", "launch": 1, "step": 10, "at": 1},
+        "restarted": {"kind": "trained", "launch": 2, "step": 11, "at": 2},
+        "trained": {"kind": "trained", "launch": 2, "step": 20, "at": 3},
+        "nothing to redo": {"kind": "nothing to redo"},
+        "supervise": {"kind": "supervise ended", "code": 0},
         "launch": {"kind": "supervised launch", "hosts": ["h0", "h1", "h3"], "since": 10},
         "first step": {"kind": "supervised start", "first_step": 21, "since": 10},
         "event": {"kind": "event", "body": {"verdict": verdict}},
@@ -78,10 +91,10 @@ def check(tmp_path, capsys, edits):
 def test_a_sound_record_passes(tmp_path, capsys):
     code, printed = check(tmp_path, capsys, {})
     assert code == 0, printed
-    assert printed.count("is caught") == 6
+    assert printed.count("is caught") == 8
 
 
-GONE = {"kind": "nothing"}
+GONE, LOOK_BACK = {"kind": "nothing"}, "status.body.runs.0.look_backs.0"
 
 
 def suspecting(host, step=15):
@@ -93,6 +106,7 @@ def suspecting(host, step=15):
     }
 
 
+LOST = {"host": "h2", "step": 9, "t": 99, "run": "run"}
 DOCTORED = [
     (1, "the healthy host h2", {"struck.host": "h3"}),
     (1, "no two other hosts", {"first verdicts.body.verdicts.0.witnesses.0.host": "h1"}),
@@ -178,6 +192,15 @@ DOCTORED = [
     ),
     (103, "take out the healthy host", {"end.hooked": ["v", "suspect:run-h1"]}),
     (49, "take out the healthy", {"end.hooked": ["v", "suspect:run-h1"], "job.story": "verifiers"}),
+    (124, "step 15 of h2 is cleared", {f"{LOOK_BACK}.gradients_matched.0.through": 15}),
+    (125, "step 12 of h2 is called wrong", {f"{LOOK_BACK}.differed.0.step": 12}),
+    (126, "only replays saw", {"checks see.steps": [19]}),
+    (127, "step 9 is cleared", {"late": {"kind": "beyond replay", **LOST}}),
+    (128, "has been forgotten", {f"{LOOK_BACK}.differed": []}),
+    (129, "exits with 1", {"supervise.code": 1}),
+    (129, "on other bits", {"finished.state": "wrong", "armed.kind": "screen is blind"}),
+    (130, "step 10 was right", {"restarted.step": 10}),
+    (131, "two jobs", {"stopped.at": 2.5}),
 ]
 
 
