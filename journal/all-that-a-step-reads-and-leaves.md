@@ -28,6 +28,18 @@ A difference counts only if the values that the run began with have the logged h
 That errs on the safe side at little cost. The other steps are still cleared, and the job repeats from the last checkpoint before the step either way. It loses only the idle spares' early warning.
 It does not see a script that changes a variable in a library's module, if only one rank's batch depends on that.
 
+## What no step computes
+
+A later review got three more steps cleared: with a batch from an encoder on the chip, an evaluation that set the rate, and a shard that the chip had drawn wrongly.
+
+| option | result |
+|---|---|
+| Keep the doubt after any product between steps | The first evaluation would end every look back |
+| Trace which values such work leads to | Every operator between steps would go through Python, and a branch on a score would still be missed |
+| **Keep it if such work precedes two steps in a row, or the script has `ReduceLROnPlateau`** | Chosen. It is a guess about the script, and misses rollouts that come now and then |
+
+A replayer draws the chip's shard anyway. To demand the same bits would bar every job without a seed, so only a weight that is mostly the same counts.
+
 ## Wrong guesses
 
 - We expected to need a flag for inputs that rest on the chip's word. Leaving them out of the replay is simpler, and clears more.
@@ -39,4 +51,4 @@ It does not see a script that changes a variable in a library's module, if only 
 In the job, for a Llama of 80 layers and 1,047 modules, the first version took 72 ms of the host in each step of one micro-batch. Most went on one configuration, which it opened again for each module that has it.
 Opening that once cut 7,546 values to 3,172, and the time to 32 ms. Both are the best of 15 runs on a busy machine, whose load differed. The log's forecast does not count this time.
 
-A replayer could keep its walk from step to step, and would then be up to three times as fast on a small model. It was not built, since [the target](../docs/results.md) is met without it.
+A replayer could keep its walk from step to step, and would then be up to three times as fast on a small model. It was not built, since [the target](../docs/results.md#looking-back) is met without it.

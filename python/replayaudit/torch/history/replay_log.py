@@ -31,6 +31,7 @@ from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, Af
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
+from replayaudit.torch.history.between_steps import BetweenSteps
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
@@ -107,6 +108,7 @@ class ReplayLog:
         self._runner, self._held, self._setup = runner, held, setup
         self._attributes = Attributes(state.modules, buffers_travel=True)
         self._variables = ScriptVariables(state)
+        self._between_steps = BetweenSteps(runner.overrides)
         runner.logged_leftovers = self._variables.left
         #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
         #: and that are still there. A replay takes any other only if another host had it too.
@@ -133,6 +135,7 @@ class ReplayLog:
     def begin(self, gradient: Gradient) -> None:
         """Call it before the step's first micro-batch is added."""
         set_up.stop()
+        has_worked = self._between_steps.end()
         if not self._has_begun:
             self._start()
         self._runner.transcribe = self._step = None
@@ -154,6 +157,7 @@ class ReplayLog:
                 "carries gradients": state.pending,
                 "recomputation": self._runner.recomputation.pack(),
                 "micro-batches": [],
+                "follows other work": has_worked,
             }
             gradient.on_add = partial(self._add, step, weakref.proxy(gradient))
             if self._made is None:
@@ -195,6 +199,8 @@ class ReplayLog:
             with self._logging():
                 step.weights = step.weights or self._pack(writer, gradient.step)
                 self._write(writer, step, run.transcript, run)
+        if writer:
+            self._between_steps.watch()
         if writer and self._runner.forward_only:
             writer.discard()
             self._discarded, self._writer, self._runner.transcribe = writer, None, None

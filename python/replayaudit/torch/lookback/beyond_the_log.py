@@ -5,6 +5,8 @@ only if it left nothing. The replayer runs the job's own code, so it can look in
 which spares the job that time. Each function names one such thing, or gives "".
 """
 
+import functools
+import gc
 import logging
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
@@ -20,10 +22,12 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from replayaudit.torch.capture.leftovers import MAX_BYTES, Value
 from replayaudit.torch.history.variables import Binding, Packed, is_record
 from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.script import (
     GENERATORS,
@@ -106,10 +110,12 @@ def uncompared_write(
     if gradient.leaves.gradients():
         gradient.leaves.rewind()
         return "the gradient of a tensor that is no weight of the audited model"
+    if obstacle := gradient.obstacle or gradient.obstacle_in_reach:
+        return f"unknown traces (it {obstacle})"
     known = set(map(_identity, compared))
     changed = [each for each in changes() if not each.in_place]
     values = [each for change in changed for each in _values_in(change.value)]
-    values += _values_in(gradient.results)
+    values += _values_in(gradient.results, _is_code)
     unseen = {_identity(each) for each in values} - known
     if any(_identity(each) not in known for each in gradient.snapshot.changed_tensors()):
         return "a weight, or a large tensor, that it writes in place"
@@ -117,13 +123,34 @@ def uncompared_write(
     # A container's older items are not this run's.
     unseen -= {_identity(v) for each in changed if not each.key for v in _values_in(each.space)}
     if unseen:
-        return "a value in a large, deep or unordered container"
+        return "a value in a closure, or in a large, deep or unordered container"
     if gradient.has_changed_hidden() or not gradient.can_be_undone():
         return "a change in a weight, an optimizer, `extra` or a library's object"
     return ""
 
 
-def _values_in(value: Any, depth: int = 0) -> Iterator[Any]:
+def unreplayed_work(log: AttemptLog, rank: int, step: int) -> str:
+    """For what the chip computed before that step, if training may have gone by it.
+
+    An evaluation now and then is let pass. Work before two steps in a row makes batches or sets
+    rates. A launch's first step has no record of that, so the next two speak for it.
+    """
+    worked = partial(log.follows_other_work, rank)
+    now, following = worked(step), worked(step + 1)
+    if (now and worked(step - 1)) or (following and (now or worked(step + 2))):
+        return "what the script computes between steps, as to make its batches"
+    is_steered = now and _has_a_plateau_scheduler()
+    return "an evaluation that ReduceLROnPlateau may have gone by" * is_steered
+
+
+@functools.cache
+def _has_a_plateau_scheduler() -> bool:
+    return any(issubclass(type(each), ReduceLROnPlateau) for each in gc.get_objects())
+
+
+def _values_in(
+    value: Any, is_closed: Callable[[Any], bool] = lambda _: False, depth: int = 0
+) -> Iterator[Any]:
     """The numbers and tensors in it. Small arrays are compared, but cannot be told by identity."""
     if isinstance(value, int | float | Tensor):  # DDP sets a flag of its own.
         yield from [] if isinstance(value, bool | nn.Parameter | np.generic) else [value]
@@ -131,7 +158,15 @@ def _values_in(value: Any, depth: int = 0) -> Iterator[Any]:
         yield from [value] * (value.nbytes > MAX_BYTES)
     elif isinstance(value, dict | list | tuple | set | deque) and depth < 16:
         for each in list(value.values() if isinstance(value, dict) else value):
-            yield from _values_in(each, depth + 1)
+            yield from _values_in(each, is_closed, depth + 1)
+    elif is_closed(value):
+        yield value
+
+
+def _is_code(value: Any) -> bool:
+    """Whether it may hold results where nothing looks. An adapter answers for its own."""
+    is_own = isinstance(value, FunctionType) and value.__module__.startswith("replayaudit.torch.")
+    return isinstance(value, FunctionType | partial | Iterator) and not is_own
 
 
 def _identity(value: Any) -> object:

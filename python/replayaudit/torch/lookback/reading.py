@@ -201,6 +201,12 @@ class AttemptLog:
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
         return Record(rank, step, details, tensors, outcome, places, held, list(map(int, given)))
 
+    def follows_other_work(self, rank: int, step: int) -> bool:
+        """Whether the script is known to have run a product between that step and the last."""
+        with contextlib.suppress(LogError):
+            return step > 0 and bool(self._details(rank, step)[0]["follows other work"])
+        return False
+
     @_from_either_copy
     def check_after_sums(self, rank: int, step: int) -> None:
         """A replay cannot repeat what a rank made of sums that the log lacks. The job must have."""

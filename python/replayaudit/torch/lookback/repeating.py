@@ -15,16 +15,18 @@ from replayaudit.torch.history.replay_log import NO_FUNCTION
 from replayaudit.torch.history.variables import name_of
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.answering import Answering
-from replayaudit.torch.lookback.beyond_the_log import uncompared_write, unlogged_read
+from replayaudit.torch.lookback.beyond_the_log import (
+    uncompared_write,
+    unlogged_read,
+    unreplayed_work,
+)
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.setting import Setting, Vouched
 from replayaudit.torch.lookback.team import RanOtherwiseError
 from replayaudit.torch.replay.batch import Batch
-from replayaudit.torch.replay.others import Theirs
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Runner
-from replayaudit.torch.replay.script import Snapshot
 from replayaudit.torch.screen.held import Held
 from replayaudit.torch.screen.levels import Shed
 from replayaudit.torch.screen.recomputation import Recomputation
@@ -54,6 +56,8 @@ class _Replay(NamedTuple):
     #: Something that the step may have read, and the log lacks. And the same for what it left.
     unlogged: str
     uncompared: str
+    #: Something that it began with, and that rests on the chip's word.
+    unvouched: str
     #: Whether it compiled a graph, whose kernels are then missing from its path.
     has_compiled: bool
 
@@ -80,7 +84,8 @@ class Repeater:
 
     def add_example(self, function: Callable[..., Any], call: Any) -> None:
         """Call it just before the script runs that micro-batch."""
-        self._setting.script = self._setting.script or Snapshot(self._state, function, Theirs())
+        if not self.examples:
+            self._setting.note_start(function)
         self.examples.append(Example(function, Batch(call, self._state.holders)))
 
     def compare(self, log: AttemptLog, rank: int, step: int) -> Comparison:
@@ -100,14 +105,13 @@ class Repeater:
         unlogged, numbers = replay.unlogged, self._left_otherwise(replay)
         if numbers and claimed[:4] == got[:4] and numbers.isdisjoint(replay.tensors):
             unlogged = unlogged or f"the source of {min(numbers)}"  # A clock may be coarse.
-        mine = [claimed.digest(), got.digest(), unlogged, replay.uncompared]
-        *both, unlogged_by_seat, uncompared_by_seat = zip(*team.gather(mine), strict=True)
-        if both[0] == both[1]:
-            what, problem = max(uncompared_by_seat), "the step leaves {}, which is not compared"
-        else:
-            what, problem = max(unlogged_by_seat), "its replay differs, but the log lacks {}"
-        digests = [f"{draw(*each):016x}" for each in both]
-        return Comparison(digests[0], digests[1], what and problem.format(what))
+        if_unlike = unlogged and f"its replay differs, but the log lacks {unlogged}"
+        if_alike = (what := replay.uncompared) and f"the step leaves {what}, which is not compared"
+        if_alike = if_alike or (replay.unvouched and f"the step rests on {replay.unvouched}")
+        mine = [claimed.digest(), got.digest(), if_unlike, if_alike]
+        claims, results, *problems = zip(*team.gather(mine), strict=True)
+        digests = f"{draw(*claims):016x}", f"{draw(*results):016x}"
+        return Comparison(*digests, max(problems[claims == results]))
 
     def drawn(self) -> Any:
         """What the job's micro-batch drew at this point."""
@@ -138,7 +142,11 @@ class Repeater:
                 raise LogError(NO_FUNCTION)
             self._setting.begin_step(self._vouched, shards)
         record, state, held = self._vouched.record, self._state, Held()
-        details = record.details
+        details, unvouched = record.details, ""
+        if record.rank == self._pose.rank:  # A control need only match.
+            unvouched = unreplayed_work(log, record.rank, step)
+            if step == 1 and (weight := self._setting.wrong_first_weight(record)):
+                unvouched = f"a first weight that the script does not make here: {weight}"
         answering = Answering(self._pose, state, self._weights, shards, record, keeps_buckets)
         runner.transcribe, self._looked_at = lambda: answering, []
         self.is_rerun, self.unlogged = details["is rerun"], ""
@@ -177,7 +185,7 @@ class Repeater:
             unlogged = unlogged or "the reason why the job ran other operators or kernels"
         tensors = {place[0] for place, each in self._looked_at if isinstance(each, Tensor)}
         uncompared = uncompared_write(gradient, changes, [each for _, each in self._looked_at])
-        return _Replay(claimed, got, tensors, unlogged, uncompared, run.compiled)
+        return _Replay(claimed, got, tensors, unlogged, uncompared, unvouched, run.compiled)
 
     def _micro_batches(self, details: dict[str, Any]) -> Iterator[tuple[dict[str, Any], Example]]:
         """Each logged one, and the script's own that it is like. `drawn` takes those between."""

@@ -62,7 +62,7 @@ class Vouched:
 
 
 class Setting:
-    """Set `script` to the variables as they were before the replayer's own first step."""
+    """`script` has the variables as they were before the replayer's own first step."""
 
     def __init__(self, state: State, weights: LoggedWeights) -> None:
         self._state, self._weights = state, weights
@@ -70,6 +70,33 @@ class Setting:
         self._sharded = [each for each in state.modules if isinstance(each, FSDPModule)]
         self.variables = ScriptVariables(state)
         self.script: Snapshot | None = None
+        #: The weights as the script has made them, unless replicas have compared the job's.
+        self._first_weights: list[Tensor] = []
+
+    def note_start(self, function: Any) -> None:
+        """Call it just before the script's first micro-batch."""
+        self.script = Snapshot(self._state, function, Theirs())
+        if any(each.slices == 1 for each in self._weights.places):
+            weights = self._state.parameters.values()
+            self._first_weights = [local(each).detach().to("cpu", copy=True) for each in weights]
+
+    def wrong_first_weight(self, record: Record) -> str:
+        """For step 1, once it is set: one that the script has made here with almost the same bits.
+
+        One that differs all over has come from elsewhere, or from no seed, and cannot be judged.
+        """
+        loaded, all_alike = self._state.parameters.items(), bool(self._first_weights)
+        for (name, weight), own, logged in zip(
+            loaded, self._first_weights, self._weights.weights, strict=False
+        ):
+            now = local(weight).detach().cpu()
+            differing = int((own.to(logged.dtype).to(now.dtype) != now).sum())
+            if 0 < 2 * differing <= now.numel() > 2:
+                return name
+            all_alike &= not differing
+        own_weights = [each.to(self._state.device) for each in self._first_weights if all_alike]
+        is_uncast_wrong = all_alike and combine(resolved(fingerprints(own_weights))) != record.held
+        return "one in the bits that the step's cast drops" * is_uncast_wrong
 
     def begin_step(self, vouched: Vouched, shards: list[Tensor]) -> None:
         assert self.script
