@@ -165,3 +165,18 @@ func TestNoStepIsClearedFromAnotherRunsLogInTheSamePlace(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestAJobThatTrainedOnAfterANamingReturnsToWhatReplaysClear(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t).name(2)
+	reports := fixture.Reports("run", 60, pb.Grade_screened, fixture.Checkpoint(t, r.job("run").Membership.Folder, 60))
+	for _, e := range reports {
+		report := e.GetReport()
+		report.Named, report.Lineage.Attempt, report.Lineage.Ancestors = []*pb.Chip{fixture.Chip("run", 2)}, 2, []*pb.Point{{Attempt: 1, Step: 50}}
+	}
+	r.write(reports...)
+	r.drain()
+	fixture.Log(t, r.job("run").Membership.Folder, 2, 8, fixture.Chip("run", 0), fixture.Chip("run", 1), fixture.Chip("run", 2))
+	background(t, strings.Fields(r.supervise("s0"))...)
+	r.awaitStarts("step-50;")
+}
