@@ -94,7 +94,7 @@ From 192 ranks to 4,096, an unaudited step grew 6.3 times, a quiet step 4.5 time
 
 **The rehearsal lost every checkpoint.** At 256 ranks on 32 machines, all four were tainted, and the restart had nothing to resume from. Every rank opened `.metadata` to make it, while rank 0 set its size.
 MooseFS gave some of them `EEXIST`, and other saves failed their read-back with no error at all. No test on one machine could show it. Now rank 0 makes the file first, and one rank in 64 writes it, as in c442906a. No checkpoint of this code was tainted afterwards. dd73e34e has the same bug.
-One passing error on one rank still loses a save.
+One passing error on one rank also lost a save. It is now written again, unless the disk is full.
 
 In two small runs the restart went back beyond the rescue checkpoint, once by 12 steps. In the one that we read, the flip fell in a sampled step, and was taken for an error that the checks had missed, though they catch it in other steps.
 

@@ -35,14 +35,14 @@ def miscopies(kind):
     return begin
 
 
-def storage(*patterns, full=False):
-    """Storage that damages, or has no room for, the files that match."""
+def storage(*patterns, error=0):
+    """Storage that damages the files that match, or gives that error for them."""
 
     def begin():
         def write(path, *more, real=shards.write):
             struck = any(map(path.match, patterns))
-            if struck and full:
-                raise OSError(errno.ENOSPC, "no space left")
+            if struck and error:
+                raise OSError(error, os.strerror(error))
             result = real(path, *more)
             with open(path, "r+b") as file:
                 file.write(b"!" * struck)
@@ -74,9 +74,11 @@ TROUBLES = {
     "wrong weights": miscopies(torch.float32),
     "wrong bytes": miscopies(torch.uint8),  # Those are of the state that only this rank has.
     "one bad file": storage("attempt-1-step-2/*"),
+    "one error": storage("attempt-1-step-2/*", error=errno.EIO),
+    "errors": storage("*", error=errno.EIO),
     "bad files": storage("*"),
-    "full twice": storage("*-step-[23]/*", full=True),
-    "full": storage("*", full=True),
+    "full twice": storage("*-step-[23]/*", error=errno.ENOSPC),
+    "full": storage("*", error=errno.ENOSPC),
 }
 
 
@@ -132,6 +134,8 @@ def test_replicas_write_what_a_chip_spoils_and_that_can_be_proved(tmp_path, serv
         ("wrong bytes", [1], {}, ("stopped", {"h1"}, [0])),
         ("wrong bytes", [1], {"on_error": "continue"}, ("finished", {"h1"}, [0])),
         ("one bad file", [1], {}, ("finished", set(), [*range(7)])),
+        ("one error", [1], {}, ("finished", set(), [*range(7)])),
+        ("errors", [1], {}, ("stopped", set(), [0])),
         ("bad files", [1], {}, ("stopped", {"h1"}, [0])),
         ("bad files", [0, 1, 2], {}, ("stopped", set(), [0])),
         ("full twice", [0, 1, 2], {}, ("finished", set(), [0, 1, 4, 5, 6])),

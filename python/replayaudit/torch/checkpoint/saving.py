@@ -6,6 +6,7 @@ digest. At a restart each rank hashes its own file, and together they check that
 """
 
 import contextlib
+import errno
 import io
 import json
 import logging
@@ -51,8 +52,8 @@ class Written(NamedTuple):
     """How a checkpoint came out. It is the same on every rank."""
 
     matches: bool
-    #: Whether a rank met an I/O error, such as a full disk.
-    unwritable: bool = False
+    #: Whether a rank found no room. Another I/O error may pass.
+    is_full: bool = False
     #: The ranks whose values were wrong before they reached the storage.
     miscopied: list[int] = []  # noqa: RUF012
     #: Those whose files are not the bytes that they gave to the storage.
@@ -83,15 +84,15 @@ def save(
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     if all(file.matches for file in files):
         return Written(True)
-    fault = "unwritable" * bool(errors)
+    fault = "full" * any(each.errno in (errno.ENOSPC, errno.EDQUOT) for each in errors)
     doubted = any(each.name == shards.file_name(world.rank) and not each.matches for each in files)
     if not errors and (doubted or not faithful):
         fault = _own_fault(path, world.rank, state.device, faithful)
-    unwritable, miscopied, damaged = (
+    full, miscopied, damaged = (
         failures.gather(world, [world.rank] if fault == each else [])
-        for each in ("unwritable", "miscopied", "damaged")
+        for each in ("full", "miscopied", "damaged")
     )
-    return Written(False, bool(unwritable), miscopied, damaged)
+    return Written(False, bool(full), miscopied, damaged)
 
 
 def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> str:
