@@ -78,7 +78,7 @@ With an outlier forced in late steps too, 147 tests of healthy jobs passed. Two 
 
 ### What is left
 
-- It has not run on a GPU. `bench/late_tally.py` does that.
-- A script that first changes what its gradient reads in the very step that has a false alarm is stopped, with a rescue. One that skips the optimizer on only some ranks without having read a tensor, and then starts a collective, hangs until its timeout.
+- It has not run on a GPU, as none could be had. `bench/late_tally.py` is ready for one, and passes its rehearsal on a CPU.
+- A script that first changes what its gradient reads in the very step that has a false alarm is refused, and all its hosts are suspects. One that skips the optimizer on only some ranks without having read a tensor, and then starts a collective, hangs until its timeout. An independent review reproduced both.
 - Frameworks keep counts of their own, so each needs its own look. A rank with more state than `max_spare_bytes` is never late.
 - The 130 ms after the wait. Most of it is the next step's snapshot of the modules, and two lookups of all held tensors.

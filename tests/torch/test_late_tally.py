@@ -151,3 +151,25 @@ def test_a_gradient_gets_its_tally_though_the_optimizer_never_steps(tmp_path, ho
     assert (noted.step, noted.grade) == (5, Grade.tainted)
     healthy = run(tmp_path / "healthy", irregular, "reads", checkpoint_every=4)
     assert saved_state(got.folder, 4) == saved_state(healthy.folder, 4)
+
+
+def begins_to_write_at_a_spike(me):
+    """Only from step 5 on does it change what its gradient reads, before the optimizer's step."""
+
+    def gradient(rows, weight):
+        (model(rows).square().mean() * weight * scale.current).backward()
+
+    model, scale = DDP(mlp()), argparse.Namespace(current=1.0)
+    optimizer = torch.optim.SGD(model.parameters(), 1e-3)
+    for rows in me.steps(model, optimizer, 6, late_tally=True):
+        me.gradient(gradient, rows, torch.tensor(1000.0 if (me.rank, NOW["step"]) == (1, 5) else 1))
+        scale.current *= 0.5 if NOW["step"] >= 5 else 1
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its sample reads the new value")
+def test_a_first_write_before_the_step_in_a_false_alarm_stops_no_job(tmp_path):
+    if (got := run(tmp_path, begins_to_write_at_a_spike)).named:
+        pytest.fail("a healthy chip was named")
+    assert (got.error, got.listed_suspects) == ("", set())
