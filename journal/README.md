@@ -56,6 +56,9 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Reads through an election](reads-through-an-election.md) |
 | | [Launches as differences](launches-as-differences.md) |
 | | [Fifty runs at once](fifty-runs-at-once.md) |
+| | [A smaller step log, in fewer files](a-smaller-step-log.md) |
+| | [One tree for all of the audit's messages](one-tree-for-all-ranks.md) |
+| | [Where the time goes at 4,096 ranks](where-the-time-goes.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
@@ -83,6 +86,32 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Never resume unless asked](never-resume-unless-asked.md) |
 | | [A restart is an unbroken job's, or else the framework's own](restarts-are-unbroken-or-the-frameworks.md) |
 | | [What a proof may take as given](what-a-proof-may-take.md) |
+| | [Jobs that are not deterministic](jobs-that-are-not-deterministic.md) |
+| | [Convolutions, other attention, and other libraries' kernels](other-kernels.md) |
+| | [Rescuing a step whose update was wrong](rescuing-a-wrong-update.md) |
+| **Cost** | [A budget for the checks](a-budget-for-the-checks.md) |
+| | [Checksums inside a product's kernel](checksums-inside-a-products-kernel.md) |
+| | [Filling new memory](filling-new-memory.md) |
+| | [One tally in a step](one-tally-in-a-step.md) |
+| | [Planning each call site](planning-each-call-site.md) |
+| | [Reading each buffer once](reading-each-buffer-once.md) |
+| | [Reading the tally late](reading-the-tally-late.md) |
+| | [Sums without twins](sums-without-twins.md) |
+| | [The device waits for the host](the-device-waits-for-the-host.md) |
+| | [The Python that the audit adds to a step](the-hosts-python.md) |
+| | [The last passes, and a sample's memory](the-last-passes-and-a-samples-memory.md) |
+| | [The update in each thread's cache](the-update-in-each-threads-cache.md) |
+| | [Timing jobs as users have them](timing-jobs-as-users-have-them.md) |
+| | [Timing release 0.4](timing-release-0.4.md) |
+| | [Timing the cheaper step](timing-the-cheaper-step.md) |
+| **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
+| | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
+| | [Looking back where a replica has several ranks](looking-back-in-teams.md) |
+| | [Looking back: the log and the replayer](looking-back-log.md) |
+| | [Nothing in the log may rest on the chip's word](nothing-on-the-chips-word.md) |
+| | [The replay log on each host's own disk](the-log-on-own-disks.md) |
+| | [The log's pass, and the heap](the-logs-pass-and-the-heap.md) |
+| | [When the replay log is on](when-the-log-is-on.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |
@@ -125,11 +154,16 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the tests changed since 7bf9c6d6](independent-review-of-the-tests-changed-since-7bf9c6d6.md) |
 | | [An independent review of the service's rules](an-independent-review-of-the-services-rules.md) |
 | | [An independent review of the PyTorch rules](an-independent-review-of-the-pytorch-rules.md) |
+| | [An independent review of plans for call sites](independent-review-of-call-sites.md) |
+| | [An independent review of looking back](independent-review-of-looking-back.md) |
+| | [An independent review of the cheaper step](independent-review-of-the-cheaper-step.md) |
+| | [An independent review of rescued updates, unclear sums and clearances](independent-review-of-the-later-step.md) |
 
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
+- [`resume --accept screened` passed over a proved copy of the same step](bug-a-proved-copy-is-passed-over.md)
 - [A DDP job restarted with other bits if the audit had the bare model, or within an accumulation](bug-ddp-restarts-with-other-bits.md)
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](bug-a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
@@ -138,6 +172,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed restart draws another first batch](bug-a-deepspeed-restart-draws-another-first-batch.md)
 - [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](bug-deepspeed-starts-over.md)
+- [A failed checksum was excused if an operand was NumPy's](bug-a-failed-checksum-beside-numpy-is-excused.md)
 - [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
 - [A Lightning checkpoint that lacked changed weights was certified](bug-lightning-changed-weights-left-out.md)
 - [A Lightning job could not restart within an epoch](bug-lightning-restarts-its-epochs-data.md)
