@@ -26,7 +26,7 @@ To restore every logged value would copy the chip's errors into the replay, and 
 
 A difference counts only if the values that the run began with have the logged hash, and its operators and compiled kernels are the job's. The script must also name no library's object, clock, file or environment.
 That errs on the safe side at little cost. The other steps are still cleared, and the job repeats from the last checkpoint before the step either way. It loses only the idle spares' early warning.
-It does not see a script that changes a variable in a library's module, if only one rank's batch depends on that.
+A list of names missed `numpy.loadtxt`, and a healthy run was sent back three times. So the replayer also hears Python's audit events for files, sockets and processes. It still misses native code that reads a file by itself.
 
 ## What no step computes
 

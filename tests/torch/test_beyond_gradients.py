@@ -7,6 +7,7 @@ import os
 import statistics
 import time
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -125,7 +126,7 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
     model = DDP(mlp())
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     schedule = torch.optim.lr_scheduler.ConstantLR(optimizer, 1)
-    function = six
+    function, path = six, me.options["folder"].with_name(f"limit of rank {me.rank}")
     limit, settings, options, tensor = 0, {"limit": [0]}, argparse.Namespace(), torch.zeros(())
     read = {
         "a variable": lambda: limit,
@@ -136,6 +137,8 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         "the environment": lambda: int(os.environ["LIMIT"]),
         "a function": lambda: function(),
         "a hook": lambda: None,
+        "a file": lambda: int(np.loadtxt(path)),
+        "a library": lambda: statistics.limit,
     }[kept_in]
 
     def gradient(rows):
@@ -145,6 +148,9 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         done = schedule.last_epoch
         limit = settings["limit"][0] = options.limit = 6 + done // 4
         tensor.fill_(limit)
+        statistics.limit = limit
+        if kept_in == "a file":
+            path.write_text(str(limit))
         os.environ["LIMIT"], function = str(limit), (six, seven)[done // 4]
         if (kept_in, done) == ("a hook", 4):
             model.module.register_forward_hook(
@@ -167,7 +173,9 @@ def test_a_variable_that_a_restarted_job_never_changes_has_that_jobs_value(tmp_p
     assert found == dict.fromkeys(range(5, 9), "matches")
 
 
-@pytest.mark.parametrize("kept_in", ["a scheduler", "the environment", "a function", "a hook"])
+@pytest.mark.parametrize(
+    "kept_in", ["a scheduler", "the environment", "a function", "a hook", "a file", "a library"]
+)
 def test_a_step_that_reads_what_the_log_lacks_is_not_called_wrong(tmp_path, kept_in):
     found = looked_back(tmp_path, reads_a_limit, kept_in)
     assert found.pop(6).startswith("its replay differs, but the log lacks")

@@ -5,9 +5,12 @@ only if it left nothing. The replayer runs the job's own code, so it can look in
 which spares the job that time. Each function names one such thing, or gives "".
 """
 
+import contextlib
 import functools
 import gc
 import logging
+import os
+import sys
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from enum import Enum
@@ -46,11 +49,40 @@ _HARMLESS: Any = (
     *(bytes, complex, frozenset, range, slice, Enum, PurePath, logging.Logger, GradScaler),
     *(torch.dtype, torch.device, torch.Size, dist.ProcessGroup, dist.DeviceMesh, *GENERATORS),
 )
-#: Code that uses one of these names may read a clock, a file or the environment.
+#: Code that uses one of these names may read a clock, a file or the environment, unheard.
 _OUTSIDE = (
-    *("time", "time_ns", "monotonic", "perf_counter", "now", "environ", "getenv"),
-    *("open", "read_text", "read_bytes", "exists", "globals"),
+    *("time", "time_ns", "monotonic", "perf_counter", "now", "today", "environ", "getenv"),
+    *("exists", "isfile", "is_file", "stat", "getmtime", "getsize", "load_file", "safe_open"),
+    "globals",
 )
+#: Python's audit events for reaching outside the process begin with one of these.
+_EVENTS = "open", "os.listdir", "os.scandir", "os.system", "socket.", "sqlite3.", "subprocess."
+#: No script changes these packages' variables.
+_CONSTANT = "torch", "numpy", "math"
+
+
+class OutsideReads:
+    """Hears any library open a file or a connection. Make only one: no hook can be removed."""
+
+    def __init__(self) -> None:
+        self._note: Callable[[str], None] | None = None
+        sys.addaudithook(self._hear)
+
+    @contextlib.contextmanager
+    def noting(self, note: Callable[[str], None]) -> Iterator[None]:
+        self._note = note
+        try:
+            yield
+        finally:
+            self._note = None
+
+    def _hear(self, event: str, args: tuple[Any, ...]) -> None:
+        if (note := self._note) and event.startswith(_EVENTS):
+            name = (
+                os.fsdecode(args[0]) if args and isinstance(args[0], str | bytes | PurePath) else ""
+            )
+            if not name.endswith((".py", ".pyc")):
+                note(f"what it got by {event}({name})")
 
 
 def unlogged_read(
@@ -67,6 +99,14 @@ def unlogged_read(
     own = {id(each) for each in (*state.modules, *state.ddps, *state.parameters.values())}
     own |= set(map(id, _named_by_a_framework(function)))
 
+    def names_a_variable_of(module: Any) -> bool:
+        """Such as a library's settings, which the loop or an operator may have changed."""
+        if not isinstance(module, ModuleType) or module.__name__.partition(".")[0] in _CONSTANT:
+            return False
+        code = FunctionType | BuiltinFunctionType | type | ModuleType
+        variables = (n for n, v in list(vars(module).items()) if not isinstance(v, code))
+        return bool(snapshot.names_any(n for n in variables if not n.startswith("__")))
+
     def is_known(value: Any) -> bool:
         if id(value) in own or type(value) in NUMBERS or isinstance(value, _HARMLESS):
             return True
@@ -78,7 +118,7 @@ def unlogged_read(
             home = value.__name__ if isinstance(value, ModuleType) else value.__module__
             data = vars(value).values() if isinstance(value, FunctionType) else ()
             is_followed = snapshot.follows(value) and all(map(callable, data))
-            return is_followed or not is_the_scripts(home)
+            return is_followed or not (is_the_scripts(home) or names_a_variable_of(value))
         if isinstance(value, nn.Module):  # such as a teacher, whose weights the log lacks
             return snapshot.follows(value) and next(value.parameters(), None) is None
         if is_plain_object(value):

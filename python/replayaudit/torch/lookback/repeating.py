@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any, NamedTuple
 
 from torch import Tensor
@@ -16,6 +17,7 @@ from replayaudit.torch.history.variables import name_of
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.answering import Answering
 from replayaudit.torch.lookback.beyond_the_log import (
+    OutsideReads,
     uncompared_write,
     unlogged_read,
     unreplayed_work,
@@ -67,7 +69,7 @@ class Repeater:
         self._pose, self._state, self._runner = pose, state, runner
         self._weights = LoggedWeights(state, pose.replicas)
         self._setting, self._shared = Setting(state, self._weights), set[int]()
-        runner.logged_leftovers = self._look
+        runner.logged_leftovers, self._outside = self._look, OutsideReads()
         #: The micro-batches of the script's first step, and the first batch that one of them drew.
         self.examples: list[Example] = []
         self.drawn_example: Batch | None = None
@@ -166,7 +168,8 @@ class Repeater:
                     run = stack.enter_context(runner.recording(gradient, recomputation=learned))
                     run.recorder.checks_all = details["checks all"]
                 runner.note_leftovers(gradient, counts=False)
-                gradient.results.append(function(*args, **kwargs))
+                with self._outside.noting(partial(setattr, self, "unlogged")):
+                    gradient.results.append(function(*args, **kwargs))
                 runner.note_leftovers(gradient, counts=True, returned=True)
                 gradient.note_writes()
         gradient.close()
