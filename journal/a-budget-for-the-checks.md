@@ -41,6 +41,7 @@ The trial counted the recomputed products by number, which gives a Llama 44% and
 We take the lower, allow for checksums that catch 99% and not all, and give no credit for outliers, which a chip with only small errors never makes. That is 67%, and costs an H200 a predicted 0.3 points more.
 
 `make odds` drew 309 chips, and named 308. Before a suspicion it caught 308 of 392 errors, or 78.6%, where the formula takes 79.0%. That count includes errors that changed no gradient.
+After the third rule for results below, it named 120 of 120 more, and caught 120 of 147.
 The one chip that went unnamed showed a gap which has nothing to do with the budget. Its error sent a token to another expert in one of a layer's two runs, and PyTorch raised `CheckpointError` before any tally.
 
 A job with nothing patched ran 1,500 steps, and lost a rank at step 1,250. It had every check for 1,000 steps, and then checksums in 328 of 500. It shed again from the fourth step after its restart, and ended with an unaudited job's bits.
