@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -179,4 +180,23 @@ func TestAJobThatTrainedOnAfterANamingReturnsToWhatReplaysClear(t *testing.T) {
 	fixture.Log(t, r.job("run").Membership.Folder, 2, 8, fixture.Chip("run", 0), fixture.Chip("run", 1), fixture.Chip("run", 2))
 	background(t, strings.Fields(r.supervise("s0"))...)
 	r.awaitStarts("step-50;")
+}
+
+func TestNoSecondJobStartsThoughAKeeperIsKilledWithItsSupervisor(t *testing.T) {
+	t.Parallel()
+	c, dir := startCluster(t, 1), t.TempDir()
+	script := `exec >/dev/null 2>&1; trap 'touch "$0/told"' TERM; echo $PPID >"$0/keeper"; while [ -e "$0" ]; do sleep 0.1; done`
+	supervisor, keeper := background(t, "supervise", "run", "--hosts=h0", "--need=1", c.service[1:], "--", "sh", "-c", script, dir), 0
+	fixture.Eventually(t, "the job runs", func() bool {
+		text, _ := os.ReadFile(filepath.Join(dir, "keeper"))
+		_, err := fmt.Sscanf(string(text), "%d\n", &keeper)
+		return err == nil
+	})
+	fixture.Must(t, syscall.Kill(keeper, syscall.SIGKILL))
+	kill(supervisor)
+	fixture.Eventually(t, "the job is told to end", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "told"))
+		return err == nil
+	})
+	expect(t, "supervise run --hosts=h0 --need=1 --grace=0s"+c.service+" -- true", exitFinding, "its job still has process")
 }
