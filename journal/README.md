@@ -158,6 +158,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of looking back](independent-review-of-looking-back.md) |
 | | [An independent review of the cheaper step](independent-review-of-the-cheaper-step.md) |
 | | [An independent review of rescued updates, unclear sums and clearances](independent-review-of-the-later-step.md) |
+| | [An independent review of the cheaper step and the budget](independent-review-of-the-step-and-the-budget.md) |
 
 ## Bugs
 
