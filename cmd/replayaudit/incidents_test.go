@@ -200,3 +200,16 @@ func TestNoSecondJobStartsThoughAKeeperIsKilledWithItsSupervisor(t *testing.T) {
 	})
 	expect(t, "supervise run --hosts=h0 --need=1 --grace=0s"+c.service+" -- true", exitFinding, "its job still has process")
 }
+
+// The service may not yet have heard of a start when its job exports, and then cannot rule out a doubt.
+func TestASupervisorThatSucceedsUnmarksASoundExportWithoutALookBack(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "end")
+	listing, mark := filepath.Join(r.job("run").Membership.Folder, "exports", "in-doubt"), filepath.Join(r.dir, "IN-DOUBT.txt")
+	entry := fmt.Appendf(nil, `{"mark": %q, "lineage": {"attempt": 1, "step": 50, "grade": "screened"}}`, mark)
+	fixture.Must(t, errors.Join(os.MkdirAll(listing, 0o777), os.WriteFile(mark, nil, 0o666), os.WriteFile(filepath.Join(listing, "it"), entry, 0o666)))
+	expect(t, r.supervise("s0"), 0)
+	if _, err := os.Stat(mark); err == nil {
+		t.Error("the mark stays")
+	}
+}
