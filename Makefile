@@ -267,7 +267,7 @@ framework-overhead: torch .venv-frameworks/.installed
 pytorch-campaign: torch
 	.venv/bin/python bench/screen/campaign.py $(ARGS)
 
-# 50 unseen errors, each with a later naming, for each of three supervised jobs. About half an hour on 8 cores.
+# 50 unseen errors, each with a later naming, for each of three supervised jobs. Over an hour on 8 busy cores.
 .PHONY: recovery-campaign
 recovery-campaign: torch .venv-frameworks/.installed
 	$(MAY_MOUNT) .venv/bin/python bench/recovery/campaign.py $(ARGS)

@@ -1,3 +1,32 @@
 # Drawn faults under `supervise`
 
 **The problem.** Recovery had met only mock replayers and a few faults that we had chosen. `make recovery-campaign` draws them: an operator, a bit and a step, and a later step from which the same chip gets every product wrong.
+
+[The manual](../docs/recovery.md#results) has the counts. We wanted 50 unseen errors for each job, and stopped short for lack of time: at a load of over 100 on 32 cores, a case took three to five minutes.
+The cases ran at two commits of one morning, before the last fixes below.
+
+## The design
+
+| question | tried | chosen |
+|---|---|---|
+| Which operators? | Any, under activation checkpointing. Five of the first six drawn errors did not count, as they were seen at once | No checkpointing, and in 85% of the cases only the model's own operators |
+| What does a case cost? | `torchrun` imports PyTorch once more for each rank, at about 7 s of processor time | One import, then a fork for each rank. The faulty chip is a dispatch mode, so TorchTitan runs uncompiled |
+| Which settings? | A job this small has no log by default, so it never looks back | Every other case forces the log on |
+
+## What it found
+
+- A loop that imports the library only after `init_process_group` crashed its replayers. The campaign's script now imports it first.
+- In TorchTitan a real error was never confirmed, since the log lacks one of its variables. Those steps were done again, which cost only time.
+- One sound export kept its mark. Its attempt had saved no checkpoint, so the service had not heard of its chips, and other runs had accused some. We infer that cause from the rules. A job whose doubt a proof has ended no longer asks; one that a look back has cleared can still get such a mark.
+- Our own check was wrong in 9 cases. It counted the mark of a wrong export that the rerun had moved aside, where it belongs. Those cases were judged again from their folders, and say so in the results.
+
+## The time of a restart
+
+The supervisor slept 5 s after every job, for its evidence. After a naming it now goes on once the run has ended, no case is open and the last checkpoint has a grade. Its log then shows the next start within a second of the job's end.
+
+| job | unaudited, s | from the verdict, s |
+|---|---|---|
+| A plain loop | 9.5, 8.2, 9.2 | 13.1, 13.1, 13.1 |
+| `Trainer` | 9.2, 7.9, 8.4 | 13.5, 14.5, 13.4 |
+
+The aim was 3 s more, so it is missed, at a load of about 125. In the campaign's logs the stopping job took 3 to 16 s from the verdict to its end, which includes its rescue checkpoint. No idle machine was measured, and neither was the gain of the shorter wait alone.

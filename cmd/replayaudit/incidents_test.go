@@ -201,7 +201,7 @@ func TestNoSecondJobStartsThoughAKeeperIsKilledWithItsSupervisor(t *testing.T) {
 	expect(t, "supervise run --hosts=h0 --need=1 --grace=0s"+c.service+" -- true", exitFinding, "its job still has process")
 }
 
-// The service may not yet have heard of a start when its job exports, and then cannot rule out a doubt.
+// A job marks its export also if the service gives no answer.
 func TestASupervisorThatSucceedsUnmarksASoundExportWithoutALookBack(t *testing.T) {
 	t.Parallel()
 	r := startLoggedRun(t, "end")

@@ -7,6 +7,7 @@ back that ends the doubt: cmd/replayaudit/exports.go finds the marks through the
 import json
 import logging
 import os
+import re
 from pathlib import Path
 
 from google.protobuf import json_format
@@ -16,6 +17,7 @@ from replayaudit.group.world import World
 from replayaudit.record import marks
 from replayaudit.record.files import write_file
 from replayaudit.torch.checkpoint import asking
+from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.settings import TorchSettings
 
 MARK = "IN-DOUBT.txt"
@@ -48,7 +50,9 @@ class DoubtfulExports:
     def _doubt(self) -> str:
         """Only a job that has cause asks the service, since some export in every step."""
         folder, lineage = self._world.folder, self._world.lineage
-        noted, own = marks.noted_doubt(folder, lineage, []), (lineage.attempt, lineage.step)
+        copies = (map(int, re.findall(r"\d+", name)) for name in finished_copies(folder.path))
+        proofs = [{"attempt": attempt, "step": step, "grade": "clean"} for attempt, step in copies]
+        noted, own = marks.noted_doubt(folder, lineage, proofs), (lineage.attempt, lineage.step)
         if folder.is_doubtful(own) or folder.is_withdrawn(own):  # The service may not know yet.
             return noted
         if not (noted or self._settings.accept_doubtful):
