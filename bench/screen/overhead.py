@@ -43,7 +43,8 @@ def time_steps(options, parallel, mode):
             for kind, step in zip(among, found, strict=True):
                 steps[kind].setdefault(phase, []).append(step)
 
-        jobs["unchanged"].step()  # Its kernels are then in the compiler's cache for all others.
+        for _ in range(options.warm):  # This fills the compiler's cache for the others.
+            jobs["unchanged"].step()
         for _ in range(options.warm):
             run("start", "start", kinds[1:])
         for _ in range(options.rounds):
