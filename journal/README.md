@@ -144,6 +144,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [The known bugs of 25607662, and what became of each](the-known-bugs-of-25607662.md) |
 | | [Independent reviews for 0.4.0.dev5](independent-reviews-for-0.4.0.dev5.md) |
 | | [Independent reviews for 0.4.0.dev6](independent-reviews-for-0.4.0.dev6.md) |
+| | [An independent review of looking back and recovery](an-independent-review-of-looking-back-and-recovery.md) |
 | | [What the fixes of 0.4.0.dev5 cost](what-the-fixes-of-0.4.0.dev5-cost.md) |
 | | [What the fixes of 0.4.0.dev6 cost](what-the-fixes-of-0.4.0.dev6-cost.md) |
 | | [What became of the leads on frameworks and restarts](leads-of-the-frameworks-and-restarts.md) |

@@ -279,12 +279,16 @@ class Run:
             for seen, verdict in self.verdicts.values():
                 if seen < start["since"] and verdict["host"] in start["hosts"]:
                     yield 46, f"the job is started on {verdict['host']}, which is named"
+        unseen = self.of["struck"] if self.of["screen is blind"] else ()
+        wrong_from = min((each["step"] for each in unseen), default=math.inf)
         for start in self.of["supervised start"]:
             known = [c for seen, c in self.certificates.values() if seen < start["since"]]
-            # A `screened` checkpoint may be withdrawn, but step 0 is then for a person to choose.
+            # A `screened` checkpoint may be withdrawn, but step 0 is only for when all are wrong.
             for each in known:
                 step, first = each.get("step", 0), start["first_step"]
-                if step >= first and (each["grade"] == "clean" or first == 1):
+                if step >= first and (
+                    each["grade"] == "clean" or (first == 1 and step < wrong_from)
+                ):
                     yield 46, f"the job goes back to step {first - 1}, behind a certified one"
 
     def looking_back(self):

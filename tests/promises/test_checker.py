@@ -158,6 +158,12 @@ DOCTORED = [
     (46, "on h2, which is named", {"launch.hosts.2": "h2"}),
     (46, "back to step 10", {"first step.first_step": 11}),
     (
+        46,
+        "back to step 0",
+        {"first step.first_step": 1, "armed.kind": "screen is blind"}
+        | {f"first listing.body.checkpoints.{n}.grade": "screened" for n in (0, 1)},
+    ),
+    (
         48,
         "despite a fault",
         {"files.state": "wrong", "armed.kind": "screen is blind"}
