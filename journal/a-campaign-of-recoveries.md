@@ -3,13 +3,13 @@
 **The problem.** Recovery had met only mock replayers and a few faults that we had chosen. `make recovery-campaign` draws them: an operator, a bit and a step, and a later step from which the same chip gets every product wrong.
 
 [The manual](../docs/recovery.md#results) has the counts. We wanted 50 unseen errors for each job, and stopped short for lack of time: at a load of over 100 on 32 cores, a case took three to five minutes.
-The cases ran at two commits of one morning, before the last fixes below.
+The cases ran at two commits of one morning, before the last fixes below. Those that were under way when we stopped are not counted.
 
 ## The design
 
 | question | tried | chosen |
 |---|---|---|
-| Which operators? | Any, under activation checkpointing. Five of the first six drawn errors did not count, as they were seen at once | No checkpointing, and in 85% of the cases only the model's own operators |
+| Which operators? | Any, under activation checkpointing. Four of the first five drawn errors did not count, as they were seen at once | No checkpointing, and in 85% of the cases only the model's own operators |
 | What does a case cost? | `torchrun` imports PyTorch once more for each rank, at about 7 s of processor time | One import, then a fork for each rank. The faulty chip is a dispatch mode, so TorchTitan runs uncompiled |
 | Which settings? | A job this small has no log by default, so it never looks back | Every other case forces the log on |
 
