@@ -38,6 +38,9 @@ A later review got three more steps cleared: with a batch from an encoder on the
 | Trace which values such work leads to | Every operator between steps would go through Python, and a branch on a score would still be missed |
 | **Keep it if such work precedes two steps in a row, or the script has `ReduceLROnPlateau`** | Chosen. It is a guess about the script, and misses rollouts that come now and then |
 
+An error in a change of sharded weights after the optimizer's step was cleared too. The log now compares their fingerprints as the optimizer left them with those of the next step, which it has anyway.
+If they differ, both steps keep their doubt. Version counters would miss `weight.data.clamp_`. That still misses a single change just before a step that is not logged, and one in a job with master weights.
+
 A replayer draws the chip's shard anyway. To demand the same bits would bar every job without a seed, so only a weight that is mostly the same counts.
 
 ## Wrong guesses

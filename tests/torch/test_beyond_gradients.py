@@ -266,6 +266,23 @@ def test_an_error_in_a_batch_that_the_chip_makes_only_now_and_then_is_not_cleare
     assert found[4] != "matches"
 
 
+def changes_its_shard(me, _, steps):
+    model = fully_shard(nn.Linear(32, 33))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if step in steps:
+            model.weight.data.copy_(model.weight.data.tanh())
+
+
+@pytest.mark.parametrize(("steps", "doubted"), [([], []), ([3], [3, 4]), (ALL_MATCH, [*ALL_MATCH])])
+def test_a_change_of_a_shard_after_the_optimizers_step_keeps_the_doubt(tmp_path, steps, doubted):
+    found = looked_back(tmp_path, changes_its_shard, steps)
+    assert [step for step, each in found.items() if each != "matches"] == doubted
+
+
 def draws_its_own_shard(me, _, flipped_bit, seeded):
     narrow = MixedPrecisionPolicy(torch.bfloat16, torch.float32)
     model = fully_shard(nn.Linear(32, 33), mp_policy=narrow)

@@ -34,7 +34,7 @@ TABLE = {
 
 def run_with(root, state):
     """A run's world, its checkpoint of step 4, and what the service lists."""
-    alone = SimpleNamespace(all_reduce=lambda mine, *_: mine, chips=[])
+    alone = SimpleNamespace(all_reduce=lambda mine, *_: mine, chips=[], size=1)
     world = SimpleNamespace(rank=0, chip=Chip(), side_channel=alone, roster=alone, spool=None)
     world.folder, path = RunFolder(root / "run"), root / "step-4"
     for attempt, step in (1, 4), (2 if state == "of earlier training" else 1, 2):

@@ -31,7 +31,7 @@ from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, Af
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
-from replayaudit.torch.history.between_steps import BetweenSteps
+from replayaudit.torch.history.between_steps import BetweenSteps, LateWrites
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
@@ -76,6 +76,8 @@ class _Step:
     #: The fingerprints of the weights, and those of the `tensors` that the step was given.
     held: list[Fingerprint]
     given: list[Fingerprint] = field(default_factory=list)
+    #: Those of the weights as the last optimizer left them, if they are known.
+    stepped: list[Fingerprint] = field(default_factory=list)
     #: For JSON, in which a number stands for each of the `tensors`.
     details: dict[str, Any] = field(default_factory=dict)
     tensors: list[Tensor] = field(default_factory=list)
@@ -109,6 +111,7 @@ class ReplayLog:
         self._attributes = Attributes(state.modules, buffers_travel=True)
         self._variables = ScriptVariables(state)
         self._between_steps = BetweenSteps(runner.overrides)
+        self._late_writes = LateWrites(state, held)
         runner.logged_leftovers = self._variables.left
         #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
         #: and that are still there. A replay takes any other only if another host had it too.
@@ -135,7 +138,7 @@ class ReplayLog:
     def begin(self, gradient: Gradient) -> None:
         """Call it before the step's first micro-batch is added."""
         set_up.stop()
-        has_worked = self._between_steps.end()
+        has_worked, stepped = self._between_steps.end(), self._late_writes.end()
         if not self._has_begun:
             self._start()
         self._runner.transcribe = self._step = None
@@ -149,6 +152,7 @@ class ReplayLog:
             packed = self._pack(self._writer, gradient.step) if self._writer else None
             own = [local(each) for each in state.parameters.values()]
             self._step = step = _Step(packed, list(self._held.peek(own)))
+            step.stepped = stepped
             step.details = {
                 "attributes": step.keep_attributes(self._attributes.take()),
                 "scales": [_scale(each, step) for each in scalers_of(state)],
@@ -201,6 +205,7 @@ class ReplayLog:
                 self._write(writer, step, run.transcript, run)
         if writer:
             self._between_steps.watch()
+            self._late_writes.watch()
         if writer and self._runner.forward_only:
             writer.discard()
             self._discarded, self._writer, self._runner.transcribe = writer, None, None
@@ -213,6 +218,7 @@ class ReplayLog:
             writer.close()
         self._tell()
         self._writer = self._step = self._notes = None
+        self._late_writes.end()
         set_up.stop()
 
     def _after_sums(self) -> AfterSums:
@@ -238,6 +244,7 @@ class ReplayLog:
     def _write(self, writer: LogWriter, step: _Step, transcript: Transcript, run: Run) -> None:
         assert step.weights
         step.details |= {"outcome": transcript.outcome, "checks all": run.recorder.checks_all}
+        step.details["follows a write"] = resolved(step.stepped) not in ([], step.held)
         step.details["shed"] = int(run.recorder.shed)
         step.details |= {"given": len(step.tensors), "answers": [], "has sums": transcript.has_sums}
         step.details["after sums"] = transcript.after_sums.result()

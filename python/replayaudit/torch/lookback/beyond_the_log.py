@@ -175,7 +175,9 @@ def unreplayed_work(log: AttemptLog, rank: int, step: int) -> str:
     An evaluation now and then is let pass. Work before two steps in a row makes batches or sets
     rates. A launch's first step has no record of that, so the next two speak for it.
     """
-    worked = partial(log.follows_other_work, rank)
+    if any(log.follows("a write", rank, each) for each in (step, step + 1)):
+        return "a change of the weights after the optimizer's step"
+    worked = partial(log.follows, "other work", rank)
     now, following = worked(step), worked(step + 1)
     if (now and worked(step - 1)) or (following and (now or worked(step + 2))):
         return "what the script computes between steps, as to make its batches"

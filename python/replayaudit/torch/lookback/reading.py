@@ -201,10 +201,10 @@ class AttemptLog:
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
         return Record(rank, step, details, tensors, outcome, places, held, list(map(int, given)))
 
-    def follows_other_work(self, rank: int, step: int) -> bool:
-        """Whether the script is known to have run a product between that step and the last."""
+    def follows(self, what: str, rank: int, step: int) -> bool:
+        """Whether "other work" or "a write" is known to lie between that step and the last."""
         with contextlib.suppress(LogError):
-            return step > 0 and bool(self._details(rank, step)[0]["follows other work"])
+            return step > 0 and bool(self._details(rank, step)[0][f"follows {what}"])
         return False
 
     @_from_either_copy
