@@ -78,6 +78,10 @@ Ranks compute for about 1% of the time, and wait for the rest. So the cure is in
 These are the mean rank's measured waits. The cures are guesses, but for the one that c442906a measured.
 The audited quiet step took 2.7 to 5.1 s, and the unaudited one 2.0 to 2.7. The two waits and the checks explain 0.8 s of the medians' difference of 1.2 s. The job's own sums took the rest, and we do not know why.
 
+## Again, with the release
+
+The budget, the replay log, shared step logs and a faster `resume` came after that run. Do they hold at 4,096 ranks, and do the save and the restart lose the seconds that we expect?
+
 ## Before the tree
 
 We ran this code and dd73e34e at once, each with 192 ranks on its own 24 machines of two cores. That is smaller than planned, since two jobs had to fit. dd73e34e's machines were slower, and it had not finished when we stopped it, so its times come from its files' dates.
