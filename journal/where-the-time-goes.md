@@ -82,6 +82,28 @@ The audited quiet step took 2.7 to 5.1 s, and the unaudited one 2.0 to 2.7. The 
 
 The budget, the replay log, shared step logs and a faster `resume` came after that run. Do they hold at 4,096 ranks, and do the save and the restart lose the seconds that we expect?
 
+One more run, of db66c6f6, had the same sizes on other machines. It too named the chip in its step, and ended on the unaudited weights. The job is too small and short for its log or its budget to come on.
+**Its network was slower:** an unaudited step took 3.8 s, and not 2.4. So the two runs compare only roughly. The units are as above.
+
+| phase | limit | half | 90% | last | half, in the first run | computing | sending | disk | waiting for sums | for a tally | for other messages, or the store | for a core |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Unaudited step | 0.03 | 3.8 | 4.4 | 4.5 | 2.4 | 0.2 | 0 | 0 | 99.7 | 0 | 0 | 0.1 |
+| Unaudited checkpoint | 0.06 | 5.3 | 5.4 | 5.5 | 4.3 | 0.2 | 0 | 11.2 | 88.5 | 0 | 0 | 0 |
+| Start, with checkpoint 0 | 0.07 | 44.1 | 44.1 | 44.4 | 36.1 | 0.7 | 0 | 18 | 0 | 12 | 67.4 | 1.9 |
+| First step | 0.07 | 58.5 | 58.7 | 60.2 | 37.3 | 0.6 | 0 | 3.4 | 69.6 | 12.2 | 13.1 | 1.1 |
+| **Quiet step** | 0.03 | 4.9 | 5.0 | 5.3 | 3.6 | 0.6 | 0 | 0 | 81.2 | 17.1 | 0 | 1 |
+| Sampled step | 0.07 | 20.2 | 20.4 | 21.2 | 15.9 | 0.6 | 0 | 0 | 75.6 | 18.6 | 4 | 1.2 |
+| Checkpoint | 0.07 | 16.5 | 16.6 | 16.8 | 13.0 | 0.2 | 0 | 10.8 | 0 | 21.7 | 66.8 | 0.4 |
+| Faulty step, inquest and rescue | 0.17 | 29.7 | 29.7 | 29.8 | 22.1 | 0.4 | 0 | 12.1 | 16.2 | 16.6 | 53.9 | 0.9 |
+| Restart | 0.08 | 35.5 | 35.5 | 35.6 | 37.8 | 0.8 | 0 | 21 | 0 | 3.5 | 72.5 | 2.2 |
+| Its first step | 0.06 | 54.7 | 54.9 | 55.6 | 41.4 | 0.6 | 0 | 2.4 | 70.5 | 11.3 | 13.8 | 1.4 |
+
+A quiet step's tally took 0.62 s, and 1.4 s for the slowest 1%. A record was settled in 1.8 s, and 4.7 s. The verdict came 8.7 s after the flip.
+The last hosts were mostly the four of one machine, which queued for cores and ran Python about a quarter more slowly.
+
+`resume` fell from 10.8 s to 3.7, and a save's step log from 3.5 s to 2.4. Neither shows in its phase's total, since all other waits grew. A quiet step still waits 1.3 s for its tally and its checksums' sum.
+In a save, ranks wait 7 s while `.metadata` is made and written. So the list above stands, with that first among the saves' causes.
+
 ## Before the tree
 
 We ran this code and dd73e34e at once, each with 192 ranks on its own 24 machines of two cores. That is smaller than planned, since two jobs had to fit. dd73e34e's machines were slower, and it had not finished when we stopped it, so its times come from its files' dates.
