@@ -25,7 +25,7 @@ def test_the_readme_repeats_the_summary_and_every_file_named_is_kept():
     assert set(RESULT_FILE.findall(results)) - kept == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it adds several times that")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it adds more")
 def test_the_pytorch_audit_adds_at_most_5_percent():
     rows = table_under("Results", (ROOT / "README.md").read_text())
     (row,) = (each for each in rows if "PyTorch: time added" in each)
