@@ -7,10 +7,10 @@ The replay log, the replayers and the budget followed in small pieces.
 
 | time added to a Llama | 0.4.0.dev7 | 0.4.0.dev8 |
 |---|---|---|
-| Width 4,096 | 16.7% | 7.2% |
-| Three small eager jobs | 14 to 29% | 4 to 9% |
+| Width 4,096 | 16.6% | 6.3% |
+| Three small eager jobs | 14 to 40% | 6 to 10% |
 
-[The results](../docs/results.md#time-added) have the method. The limits of 5% and 8% are still missed, by all but the experts.
+[The results](../docs/results.md#time-added) have the method, and the runs whose medians these are. The limits of 5% and 8% are still missed, by all but the experts and the rank of 256.
 
 ## What it cost
 
@@ -30,6 +30,8 @@ The ordinary tests had 16 failures of 5,018, and the adversarial ones 12 of 601.
 | A rescue was tainted after a chip was named for wrong fingerprints | The small state's fingerprints were taken once, and compared with those that a named chip takes twice. Now both are taken twice |
 | A drill kept its lone suspect | It looked for the case in the rescue's attempt, and not in the alarm's |
 | An empty sum crashed a job | Two changes that merged without a conflict |
+
+After the last fix, `make check-promises` with seed 7321 ran 67 jobs with 63 node faults and 19 look backs. None of its 25,148 answers broke a promise.
 
 ## Leads
 
