@@ -39,8 +39,7 @@ nav:
       - CONTRIBUTING.md
       - SECURITY.md
       - tests/README.md
-  - Journal:
-      - journal/README.md  # its entries follow, in the order in which it lists them
+  - Journal: []  # its entries, in the order in which its indexes list them
 
 validation:
   omitted_files: warn

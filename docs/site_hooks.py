@@ -12,7 +12,7 @@ from pathlib import Path
 from mkdocs.structure.files import File, Files, InclusionLevel
 
 ROOT = Path(__file__).parents[1]
-PAGES = ["*.md", "docs/*.md", "journal/*.md", "examples/README.md", "tests/**/*.md"]
+PAGES = ["*.md", "docs/*.md", "journal/**/*.md", "examples/README.md", "tests/**/*.md"]
 PICTURES = ["docs/*.png", "docs/*.svg"]
 #: The path in a relative Markdown link.
 LINK = re.compile(r"(?<=\]\()(?!\w+:)[^)#\s]+")
@@ -23,9 +23,10 @@ def matching(patterns):
 
 
 def on_config(config):
-    entries = LINK.findall((ROOT / "journal/README.md").read_text())
-    listed = [f"journal/{name}" for name in dict.fromkeys(entries) if "/" not in name]
-    config.nav[-1]["Journal"] += listed
+    for folder in ("journal", "journal/bugs"):
+        entries = dict.fromkeys(LINK.findall((ROOT / folder / "README.md").read_text()))
+        names = ["README.md", *(name for name in entries if "/" not in name)]
+        config.nav[-1]["Journal"] += [f"{folder}/{name}" for name in names]
 
 
 def on_files(files, config):

@@ -3,7 +3,7 @@
 ## The problem
 
 Two known losses had one cause. A cluster whose disks were rolled back started without its later verdicts. And with one disk lost and one rolled back,
-[a replaced machine](bug-replaced-machine-answers-for-its-successor.md) completed a cold start while its successor, which held everything, was off.
+[a replaced machine](bugs/replaced-machine-answers-for-its-successor.md) completed a cold start while its successor, which held everything, was off.
 We had argued that both look just like a power cut. That is true only of the data folders.
 
 ## Options

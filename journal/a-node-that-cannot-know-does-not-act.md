@@ -5,7 +5,7 @@ Two known bugs had one cause: a node went on as if all were well where it had no
 ## A skipped append
 
 A member holds each append's fence against its own disk. If it misread both the head and the last entry, or if an older release had made
-the append, it skipped that append without a mark, and answered as current for about three seconds. [The bug's entry](bug-a-rotten-head-skips-a-verdict.md) has the earlier fixes.
+the append, it skipped that append without a mark, and answered as current for about three seconds. [The bug's entry](bugs/a-rotten-head-skips-a-verdict.md) has the earlier fixes.
 
 | option | result |
 |---|---|

@@ -1,7 +1,7 @@
 # Keeping a remote verifier's shell from the run's files
 
 **The problem.** `verify` runs the job's own command, and that may begin with `rm -rf $OUT` or `cp defaults.json $OUT`. The command's private view does not cross `srun`.
-A `.pth` file [puts each Python there into a view](bug-a-remote-verifier-writes-before-its-import.md), but a shell loads nothing of ours, and so changed certified checkpoints.
+A `.pth` file [puts each Python there into a view](bugs/a-remote-verifier-writes-before-its-import.md), but a shell loads nothing of ours, and so changed certified checkpoints.
 
 **Two options.**
 

@@ -25,8 +25,8 @@ The ordinary tests had 16 failures of 5,018, and the adversarial ones 12 of 601.
 
 | failure | cause |
 |---|---|
-| A wrong step was applied under tensor parallelism | [A failed checksum was excused beside NumPy's memory](bug-a-failed-checksum-beside-numpy-is-excused.md). Only the drills saw it |
-| Two `resume` commands differed, once | [A proved copy was passed over](bug-a-proved-copy-is-passed-over.md) |
+| A wrong step was applied under tensor parallelism | [A failed checksum was excused beside NumPy's memory](bugs/a-failed-checksum-beside-numpy-is-excused.md). Only the drills saw it |
+| Two `resume` commands differed, once | [A proved copy was passed over](bugs/a-proved-copy-is-passed-over.md) |
 | A rescue was tainted after a chip was named for wrong fingerprints | The small state's fingerprints were taken once, and compared with those that a named chip takes twice. Now both are taken twice |
 | A drill kept its lone suspect | It looked for the case in the rescue's attempt, and not in the alarm's |
 | An empty sum crashed a job | Two changes that merged without a conflict |

@@ -100,7 +100,7 @@ We lifted the refusal and ran each on four ranks. Tensor parallelism needed noth
 - **A pipeline makes a trial run to learn its shapes,** within its first step and again after each validation. The claim was then longer than any replay's,
   and the inquest crashed in a healthy job. Running the first step twice, as for DDP, would miss the steps after a validation. Pausing the recorder inside PyTorch's schedule would mean
   patching a private method. TorchTitan has a function that makes the trial run ahead, for CUDA graphs, so the adapter calls that before the step.
-  In a loop of one's own the trial run stayed in the claim, until that was found to [hide a fault](bug-fault-in-a-pipelines-first-step-is-applied.md).
+  In a loop of one's own the trial run stayed in the claim, until that was found to [hide a fault](bugs/fault-in-a-pipelines-first-step-is-applied.md).
 - **`verify` could not go on from a checkpoint of a model with experts.** The router counts tokens in a buffer that is never saved, so the verifier's count began at 0.
   A framework's proof now compares only the buffers that a `state_dict` has. Any other matters only if it reaches those or the weights, where it still shows.
 - Its zero-bubble schedule fails with activation recomputation, audited or not, and without it gives the last norm no gradient. Saving then gave that weight optimizer state after the vote,

@@ -11,7 +11,7 @@ Six more models that had written none of the code tried the real programs, after
 | The judge's fixes | 6 | 1 | Two loaded upgrades from 25607662, with 7,085 answers; its ledger, backup, spools and folders |
 | The fixes of the ledger and `supervise` | 4 | 2 | No healthy node was stopped in 15 catch-ups, replacements, power cuts and changes of keys |
 
-The fixes for the last three rows have had no review. Two further reviews read the changed tests. They found one checker that had been loosened, [which we restored](bug-a-first-try-leaves-healthy-suspects.md).
+The fixes for the last three rows have had no review. Two further reviews read the changed tests. They found one checker that had been loosened, [which we restored](bugs/a-first-try-leaves-healthy-suspects.md).
 
 The lists below are as of d984b150. Their outcomes are with the leads of [the judge](leads-about-the-judge-and-server.md), [the tools](the-leads-of-the-ledger-and-the-tools.md) and [the frameworks](leads-of-the-frameworks-and-restarts.md).
 

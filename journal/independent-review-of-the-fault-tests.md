@@ -17,7 +17,7 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 
 ## Still looser, though the design does not ask for it
 
-The rows on [sums](bug-small-error-in-a-sum-is-never-seen.md) and [fingerprints](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md) have been mended since, and so has [the flip after a rounding](bug-fault-tests-that-the-screen-cannot-pass.md). But a flip on its way into a sum now makes only a suspect.
+The rows on [sums](bugs/small-error-in-a-sum-is-never-seen.md) and [fingerprints](bugs/wrong-fingerprint-stops-or-taints-a-sound-job.md) have been mended since, and so has [the flip after a rounding](bugs/fault-tests-that-the-screen-cannot-pass.md). But a flip on its way into a sum now makes only a suspect.
 
 | | Measured |
 |---|---|

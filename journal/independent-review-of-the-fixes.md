@@ -18,7 +18,7 @@ began again over the same names, ended with weights alone, and was extended. The
 - Lightning's `save_checkpoint` after `fit` overwrote the only certified checkpoint.
 - Moving an earlier attempt's checkpoint aside made `status` report two jobs.
 
-**Not attacked.** Kills of TorchTitan in mid-save, and folders written by the last release. A new run that is told to begin from another run's withdrawn checkpoint took it as given, which [has since been mended](bug-new-run-loses-another-runs-mark.md).
+**Not attacked.** Kills of TorchTitan in mid-save, and folders written by the last release. A new run that is told to begin from another run's withdrawn checkpoint took it as given, which [has since been mended](bugs/new-run-loses-another-runs-mark.md).
 
 ## Restarts
 
@@ -37,7 +37,7 @@ began again over the same names, ended with weights alone, and was extended. The
 
 `resume` also gave a moved `last.ckpt` while the same state lay in place. That was sound; it now prefers the one in place.
 
-**Fixed later.** Without `--folder`, `supervise` [called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md).
+**Fixed later.** Without `--folder`, `supervise` [called a job that it never heard of a success](bugs/supervise-calls-an-unheard-job-a-success.md).
 
 ## `verify`
 
@@ -54,7 +54,7 @@ One test failed once samples began to stop unexplained differences. Its fault no
 - An agent started in a verifier's view reported sound checkpoints as lost.
 - A script's `verify=""` made a verifier train.
 
-**Mended since.** [A later proof gave back](bug-later-proof-gives-back-a-refuted-checkpoint.md) a checkpoint that was refuted only for a value which the next step overwrites.
+**Mended since.** [A later proof gave back](bugs/later-proof-gives-back-a-refuted-checkpoint.md) a checkpoint that was refuted only for a value which the next step overwrites.
 
 **Not attacked.** Real `srun`, `ssh` and network file systems, cut-off step logs, and runs under `continue`.
 
@@ -95,7 +95,7 @@ a witness is barred if named for an earlier step and not repaired by then, and t
 A faulty switch named nobody in six jobs, three of them with both directions counted together. Restored, copied and moved folders kept their
 resume points with attempts of eight digits.
 
-**Attacks that did not.** All three broke the [handling of spoilt checkpoints](bug-chip-that-corrupts-checkpoints-is-never-named.md), and each is mended, with a test.
+**Attacks that did not.** All three broke the [handling of spoilt checkpoints](bugs/chip-that-corrupts-checkpoints-is-never-named.md), and each is mended, with a test.
 
 - If a job's `export` reuses its buffers, the vote on one shard overwrote the bytes of another's writer. Bad storage then got a healthy chip named.
 - Two writers with the same fault outvoted the one chip whose file was right.
@@ -134,4 +134,4 @@ frames a chip was not measured again with both directions counted.
 
 **What held.** Reading found no healthy chip named and no wrong `clean`. Five of the new or changed tests passed two to six times each on one core.
 
-The first two of those findings are mended, each with a test, and the third is recorded as a cost. A further review read those two fixes and the mending of the samples, and found [the first incomplete](bug-a-failed-saves-note-condemns-later-files.md).
+The first two of those findings are mended, each with a test, and the third is recorded as a cost. A further review read those two fixes and the mending of the samples, and found [the first incomplete](bugs/a-failed-saves-note-condemns-later-files.md).

@@ -84,11 +84,11 @@ Each section is as of its time. [The README](../README.md#known-issues) lists wh
 
 **Attacks that did not,** all fixed:
 
-- With FSDP2 and `ScheduleDualPipeV`, [every replay was wrong](bug-replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md), so a fault that a sample saw was applied.
-- A sample [added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md), and [to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md).
-- A step that was [redone without enough memory](bug-step-is-redone-without-enough-memory.md) had other bits.
-- A repair [counted twice in a library's object](bug-repair-counts-twice-in-a-library.md).
-- A library that [set itself up in a replay](bug-library-sets-itself-up-in-a-replay.md) was half put back. Imports, operators and `ctypes` are mended; a compiled extension's flags and plain addresses stay a known issue.
+- With FSDP2 and `ScheduleDualPipeV`, [every replay was wrong](bugs/replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md), so a fault that a sample saw was applied.
+- A sample [added its gradient to a sharded second network](bugs/sample-adds-to-a-sharded-second-network.md), and [to counts behind hooks and caches](bugs/sample-adds-to-counts-behind-hooks-and-caches.md).
+- A step that was [redone without enough memory](bugs/step-is-redone-without-enough-memory.md) had other bits.
+- A repair [counted twice in a library's object](bugs/repair-counts-twice-in-a-library.md).
+- A library that [set itself up in a replay](bugs/library-sets-itself-up-in-a-replay.md) was half put back. Imports, operators and `ctypes` are mended; a compiled extension's flags and plain addresses stay a known issue.
 
 **Not attacked.** These six fixes, PyTorch 2.11, GPUs, and the lockstep of report-only jobs beyond its tests. Nor a fault in a job whose script is already blamed for every first run: it can still be applied, as its certificate says.
 
@@ -102,10 +102,10 @@ Each section is as of its time. [The README](../README.md#known-issues) lists wh
 
 **Attacks that did not hold,** both in the second run that DDP gets after a restart:
 
-- It [went on without enough memory](bug-restart-is-run-again-without-enough-memory.md), with other bits or a healthy suspect. Fixed, but for a report-only job whose trial had enough.
-- It [doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md). Fixed.
+- It [went on without enough memory](bugs/restart-is-run-again-without-enough-memory.md), with other bits or a healthy suspect. Fixed, but for a report-only job whose trial had enough.
+- It [doubled a gradient that is added by hand](bugs/restart-doubles-a-gradient-that-is-added-by-hand.md). Fixed.
 
-A fault still [hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md).
+A fault still [hides in a first run that never repeats](bugs/fault-hides-in-a-first-run-that-never-repeats.md).
 
 **Only read.** The fixes for V-shaped pipelines, operators and `ctypes`.
 
@@ -119,11 +119,11 @@ A fault still [hides in a first run that never repeats](bug-fault-hides-in-a-fir
 
 **Did not hold, and mended.**
 
-- [A wrong sum that the gradient only returned](bug-a-wrong-sum-that-is-only-returned-is-applied.md) was seen, and applied.
-- [An unfinished sum or send](bug-an-unfinished-collective-hides-wrong-messages.md) switched off the checks of its step's messages. This is open for receives, and for groups without sums.
-- Healthy jobs crashed or stopped for [a skipped step or a callback](bug-a-sum-that-only-some-ranks-watch.md), and for [a failed collective or a destroyed group](bug-a-failed-collective-stops-a-healthy-job.md).
+- [A wrong sum that the gradient only returned](bugs/a-wrong-sum-that-is-only-returned-is-applied.md) was seen, and applied.
+- [An unfinished sum or send](bugs/an-unfinished-collective-hides-wrong-messages.md) switched off the checks of its step's messages. This is open for receives, and for groups without sums.
+- Healthy jobs crashed or stopped for [a skipped step or a callback](bugs/a-sum-that-only-some-ranks-watch.md), and for [a failed collective or a destroyed group](bugs/a-failed-collective-stops-a-healthy-job.md).
 
-**Still open.** A sum on another thread of only some ranks; [a changing order of addition, and a write before `wait`](bug-sums-that-look-wrong-stop-a-healthy-job.md).
+**Still open.** A sum on another thread of only some ranks; [a changing order of addition, and a write before `wait`](bugs/sums-that-look-wrong-stop-a-healthy-job.md).
 
 **Not attacked.** NCCL, pipelines' and experts' own sums, a wrong product that only reaches a returned value, and this review's own fixes.
 
@@ -135,10 +135,10 @@ A fault still [hides in a first run that never repeats](bug-fault-hides-in-a-fir
 
 **Did not hold, and mended.** Both came with those fixes.
 
-- [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md), up to 4,096 of them.
-- [A collective that was never awaited](bug-a-collective-that-is-never-awaited-stops-a-healthy-job.md) stopped a healthy job that wrote in its result.
+- [Sums after the optimizer's step kept their buffers](bugs/sums-after-the-step-keep-their-buffers.md), up to 4,096 of them.
+- [A collective that was never awaited](bugs/a-collective-that-is-never-awaited-stops-a-healthy-job.md) stopped a healthy job that wrote in its result.
 
-**Still open.** A script that neither waits nor polls, and writes in a gather's or a scatter's result, is stopped. Leaving out only [an unfinished collective's terms](bug-an-unfinished-collective-hides-wrong-messages.md) was tried. It catches the known case, but could stop a healthy job, and does nothing for receives. Later fixes mended the first, and most of the second.
+**Still open.** A script that neither waits nor polls, and writes in a gather's or a scatter's result, is stopped. Leaving out only [an unfinished collective's terms](bugs/an-unfinished-collective-hides-wrong-messages.md) was tried. It catches the known case, but could stop a healthy job, and does nothing for receives. Later fixes mended the first, and most of the second.
 
 **Only read.** The buckets for each stream, a compiled suspect's second run, and the refusal of a wrapper's slice. Nothing was found.
 
@@ -152,11 +152,11 @@ A fault still [hides in a first run that never repeats](bug-fault-hides-in-a-fir
 
 **What did not,** and is mended:
 
-- [A batch at an odd address got a healthy chip named.](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
-- [Two notes about suspects had one name.](bug-two-notes-of-suspects-share-a-name.md)
-- [Listing a compiler's options, or a full cache, ended a healthy job.](bug-generating-kernels-ends-a-healthy-job.md)
-- [Sparse, nested and quantized batches crashed it.](bug-an-unusual-batch-crashes-the-job.md)
-- [A crafted call could take over `export` or `reproduce`.](bug-a-crafted-call-reaches-other-memory.md) For a witness that is still open.
+- [A batch at an odd address got a healthy chip named.](bugs/a-batch-at-an-odd-address-names-a-healthy-chip.md)
+- [Two notes about suspects had one name.](bugs/two-notes-of-suspects-share-a-name.md)
+- [Listing a compiler's options, or a full cache, ended a healthy job.](bugs/generating-kernels-ends-a-healthy-job.md)
+- [Sparse, nested and quantized batches crashed it.](bugs/an-unusual-batch-crashes-the-job.md)
+- [A crafted call could take over `export` or `reproduce`.](bugs/a-crafted-call-reaches-other-memory.md) For a witness that is still open.
 
 **Only read, and their tests run:** revocation at the quota, repeating a damaged call, a pipeline's trial run, and listing frames with the collector off.
 
@@ -171,10 +171,10 @@ Wrong results of `mm`, `addmm`, `bmm` and attention named their chip in eager an
 
 **What did not,** and is mended:
 
-- [A suspect in a compiled job ran its products only once,](bug-a-compiled-suspects-products-run-once.md) so a small error was applied.
-- [Two streams could lose a term of a sum's check.](bug-two-streams-lose-a-term-of-a-sums-check.md) This was found by reading.
-- [Three launches would have failed on a GPU.](bug-a-gpus-checks-cannot-be-launched.md) So were these.
-- [A slice of a wrapper of tensors still crashed the job.](bug-an-unusual-batch-crashes-the-job.md)
+- [A suspect in a compiled job ran its products only once,](bugs/a-compiled-suspects-products-run-once.md) so a small error was applied.
+- [Two streams could lose a term of a sum's check.](bugs/two-streams-lose-a-term-of-a-sums-check.md) This was found by reading.
+- [Three launches would have failed on a GPU.](bugs/a-gpus-checks-cannot-be-launched.md) So were these.
+- [A slice of a wrapper of tensors still crashed the job.](bugs/an-unusual-batch-crashes-the-job.md)
 
 **Only read, and their tests run:** batches at odd addresses, and a script's own Inductor pass. The file `suspect-hosts` was only read.
 
@@ -190,8 +190,8 @@ A restart with a service of its own keeps small attempt numbers. The `barred` ma
 
 **Did not hold.**
 
-- [Probes framed healthy chips more often](bug-probes-get-a-healthy-chip-named-more-often.md) on a network that errs very rarely. Fixed, and the worst simulated rate fell from 13% to 4%.
-- [One bad cable shielded a faulty chip](bug-a-bad-cable-shields-a-faulty-chip.md). Fixed. Two unrelated stray faults still do, until they are forgotten.
+- [Probes framed healthy chips more often](bugs/probes-get-a-healthy-chip-named-more-often.md) on a network that errs very rarely. Fixed, and the worst simulated rate fell from 13% to 4%.
+- [One bad cable shielded a faulty chip](bugs/a-bad-cable-shields-a-faulty-chip.md). Fixed. Two unrelated stray faults still do, until they are forgotten.
 
 **Not attacked.** Killing a rank during a probe, probes in jobs of more than 16 hosts, and a clock that is wrong in two successive rollbacks.
 
@@ -199,11 +199,11 @@ A restart with a service of its own keeps small attempt numbers. The `barred` ma
 
 **Changed tests.** The older `test_a_chip_whose_faults_follow_its_traffic_is_named_in_time` passed only with an added fifth fault, so it was less strict. Its four faults are back, as an expected failure. `test_a_damaged_probe_names_its_chip_and_spoils_nothing` also went from three faults to five; that expected failure has a case of three too. The test that probes end checks what it did.
 
-**A promise was weakened.** "Three damaged messages name a chip" is restored. Three faults that named a chip at 17ca23d now name nobody, if probes take some. Every rule that keeps the promise named five to ten times as many healthy chips in simulation, so it is [a known issue](bug-three-damaged-messages-name-nobody-after-a-probe.md).
+**A promise was weakened.** "Three damaged messages name a chip" is restored. Three faults that named a chip at 17ca23d now name nobody, if probes take some. Every rule that keeps the promise named five to ten times as many healthy chips in simulation, so it is [a known issue](bugs/three-damaged-messages-name-nobody-after-a-probe.md).
 
 **Held,** in simulations of the workers' rules on four and eight hosts: no healthy chip was named with two bad cables, two faulty chips, or a faulty chip or network card beside a bad cable. A bad switch port gets its own host's chips named, as before. No case named more healthy chips than 17ca23d.
 
-**Did not hold.** [One bad cable to a relay could bring all ten faults](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md), on a network that errs elsewhere too. Narrowed from 64 of 400 jobs to 5. The other rules still name a healthy chip in up to a quarter of such jobs on four hosts, which the README's "4%" hid. Three bad cables of one host get its chip named, as before.
+**Did not hold.** [One bad cable to a relay could bring all ten faults](bugs/a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md), on a network that errs elsewhere too. Narrowed from 64 of 400 jobs to 5. The other rules still name a healthy chip in up to a quarter of such jobs on four hosts, which the README's "4%" hid. Three bad cables of one host get its chip named, as before.
 
 **Not attacked.** Kills or restarts during probes, and more than eight hosts.
 

@@ -22,7 +22,7 @@ Most finds of the last four rows were regressions, above all in Lightning's posi
 |---|---|
 | `make check-promises SEED=7301` | No broken promise in 72 jobs and 28,196 answers |
 | `make ledger-faults SEED=7302` | Passed |
-| `make test-oldest` | [Three failures of one cause](bug-an-old-kernel-spills-infinity.md) |
+| `make test-oldest` | [Three failures of one cause](bugs/an-old-kernel-spills-infinity.md) |
 | Without root: `make demo`, the Go tests but the judge's, ledger's and drills', and 183 Python tests about permissions and mounts | Passed, with two skipped |
 
 **Changed since the review of the tests.** The pauses of tests/torch/test_pauses.py are ended by a process that starts before the job trains, since one that the marked function starts now ends reruns. They are as long, and in the same places. Nobody else has checked that.
@@ -31,11 +31,11 @@ Most finds of the last four rows were regressions, above all in Lightning's posi
 
 These are known by reading.
 
-- A finding that comes 4,096 checkpoints late may leave nothing to offer. Other caps, such as 16,384 launches, can widen a doubt. [Since shown](bug-limits-of-the-service-that-stay.md).
-- A new run at an origin's old path hides that the origin's folder is gone. [Since mended](bug-a-new-run-hides-that-an-origins-folder-is-gone.md).
-- A leader that wakes from a pause sends old pins once. [Since mended](bug-a-woken-leader-sends-old-pins.md).
+- A finding that comes 4,096 checkpoints late may leave nothing to offer. Other caps, such as 16,384 launches, can widen a doubt. [Since shown](bugs/limits-of-the-service-that-stay.md).
+- A new run at an origin's old path hides that the origin's folder is gone. [Since mended](bugs/a-new-run-hides-that-an-origins-folder-is-gone.md).
+- A leader that wakes from a pause sends old pins once. [Since mended](bugs/a-woken-leader-sends-old-pins.md).
 - A score with few values may repeat by chance in two tries, and withdraw a healthy run.
-- A hook that fails for good, as for a deleted node, keeps one of the hour's places. Four such could starve the rest. [Since mended](bug-failing-hosts-take-all-of-a-hooks-places.md).
+- A hook that fails for good, as for a deleted node, keeps one of the hour's places. Four such could starve the rest. [Since mended](bugs/failing-hosts-take-all-of-a-hooks-places.md).
 
 ## Not explained
 

@@ -10,7 +10,7 @@ Five models that had written none of the code tried the real programs. Three too
 | The fixes of Lightning's restarts | 3 | 0 | 1 | 0 | 2 | Seven set-ups, on one process |
 | The fixes of `verify` | 5 | 2 | 0 | 0 | 3 | Three injected faults were withdrawn |
 
-Four finds of the last two rows were regressions. One is mended, two were undone, and [one is open](bug-verify-passes-over-a-copy-that-a-restart-needs.md).
+Four finds of the last two rows were regressions. One is mended, two were undone, and [one is open](bugs/verify-passes-over-a-copy-that-a-restart-needs.md).
 Most of the core's finds need a halt, a run that has moved or begun from another, or both.
 
 The table shows them as of 83128d98. Of those 29, five are still open.
@@ -33,7 +33,7 @@ Three took 83128d98, and five the fixes that followed. A find counts as mended i
 Each review of fixes found regressions, and the last still found a new bug. These are worse than in 0.4.0.dev5. Each is the price of mending a wrong `clean` or a lost checkpoint:
 
 - If ranks draw unequally, a verifier dies in a script that reads its save, and passes over an older release's copy.
-- [A run's own file from steps that it gave up](bug-a-file-from-given-up-steps-blocks-a-proof.md) blocks its proof.
+- [A run's own file from steps that it gave up](bugs/a-file-from-given-up-steps-blocks-a-proof.md) blocks its proof.
 - A halted copy of a deleted run keeps that run's later heirs in doubt.
 - Heirs' pins last longer. A framework job's never ends, as before. That is in the manual, and has no test.
 
@@ -63,7 +63,7 @@ They ran on 981278a3, whose one change was then undone.
 
 CI took 42 minutes on fbac7fad, against 24 for the last release on another machine, with a few other tests beside it. Five tests failed.
 
-- Two TorchTitan jobs, and `test_a_wrong_fingerprint_that_repeats_names_its_chip[2-3-tp-repair]`, ran out of time. An etcd write in a test of the ledger did too. [The jobs were starved](bug-starved-jobs-are-called-hung.md), and [that test took a slow write for fatal](bug-a-ledger-test-panics-at-a-slow-append.md).
+- Two TorchTitan jobs, and `test_a_wrong_fingerprint_that_repeats_names_its_chip[2-3-tp-repair]`, ran out of time. An etcd write in a test of the ledger did too. [The jobs were starved](bugs/starved-jobs-are-called-hung.md), and [that test took a slow write for fatal](bugs/a-ledger-test-panics-at-a-slow-append.md).
 - In `test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one`, a new check of a8cb3d15 failed: it compares a plain `resume` with one that accepts lesser grades. The check was wrong: `best` gave the proved copy of step 2, and `screened` the checkpoint of step 2 itself.
 
-The check now takes a checkpoint and its proved copy as the same answer. The next run failed only in [the campaign](bug-the-campaign-deletes-a-folder-that-an-agent-writes-in.md).
+The check now takes a checkpoint and its proved copy as the same answer. The next run failed only in [the campaign](bugs/the-campaign-deletes-a-folder-that-an-agent-writes-in.md).

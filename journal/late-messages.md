@@ -1,6 +1,6 @@
 # A message is checked when the job waits for it
 
-**The problem.** [What a tally left out](bug-an-unfinished-collective-hides-wrong-messages.md) was tallied for one more step, and a single message only within its own step, and not on its first use. Damage to the rest was applied.
+**The problem.** [What a tally left out](bugs/an-unfinished-collective-hides-wrong-messages.md) was tallied for one more step, and a single message only within its own step, and not on its first use. Damage to the rest was applied.
 
 **Why it had stayed open.** A receive may be begun for a send of a later step, or before the audit began, so messages cannot be numbered. A late tally set a step's sends against its receives, and a healthy ring failed that.
 

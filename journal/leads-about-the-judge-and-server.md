@@ -4,15 +4,15 @@ Independent reviews left these untried. Each one that is mended has a test that 
 
 | lead | outcome |
 |---|---|
-| An old note of a lift, after a restore | [Mended](bug-news-of-an-undone-lift-counts-for-the-next.md) |
-| A folder's distrust ignores a halt's unreported steps | [Mended](bug-other-services-miss-a-halts-unreported-steps.md) |
-| `resume` ignores the notes of halts and disputes | [Mended](bug-resume-trusts-a-ledger-that-lost-a-halt.md) |
-| A restore loses a dissent | [Mended](bug-a-restore-loses-a-dissent.md) |
-| A move drops another run's naming; an unlisted checkpoint gets no mark | [Mended](bug-a-change-of-service-drops-some-marks.md) for a change of service. Under one service the judge follows both, by reading |
-| Damaged open claims and notes of origins | [Mended](bug-damaged-notes-are-taken-for-absent.md) |
-| A dissent in a copy misses the original | [Mended](bug-a-dissent-in-a-copy-misses-the-original.md) |
-| Hooks and `supervise` miss a suspect's new name | [Mended](bug-hooks-miss-a-suspects-new-host-name.md) |
-| A cut-off node exports a resume point | [Mended](bug-a-stale-node-exports-a-resume-point.md) |
+| An old note of a lift, after a restore | [Mended](bugs/news-of-an-undone-lift-counts-for-the-next.md) |
+| A folder's distrust ignores a halt's unreported steps | [Mended](bugs/other-services-miss-a-halts-unreported-steps.md) |
+| `resume` ignores the notes of halts and disputes | [Mended](bugs/resume-trusts-a-ledger-that-lost-a-halt.md) |
+| A restore loses a dissent | [Mended](bugs/a-restore-loses-a-dissent.md) |
+| A move drops another run's naming; an unlisted checkpoint gets no mark | [Mended](bugs/a-change-of-service-drops-some-marks.md) for a change of service. Under one service the judge follows both, by reading |
+| Damaged open claims and notes of origins | [Mended](bugs/damaged-notes-are-taken-for-absent.md) |
+| A dissent in a copy misses the original | [Mended](bugs/a-dissent-in-a-copy-misses-the-original.md) |
+| Hooks and `supervise` miss a suspect's new name | [Mended](bugs/hooks-miss-a-suspects-new-host-name.md) |
+| A cut-off node exports a resume point | [Mended](bugs/a-stale-node-exports-a-resume-point.md) |
 | Nodes of 25607662 misread parked alarms | By reading, they ignore the entry, as they ignored such an alarm. They settle none of its records. An entry that stops them could cost the quorum in mid-upgrade, so we added none |
 | A leader that wakes from a pause sends old pins once | True by reading, and not mended. They release only what was released before the pause |
 | A repair of a moved suspect's new host clears the old one | Meant: the suspicion is of the chip, which has moved |

@@ -4,8 +4,8 @@ Independent reviews had left these untried. "Read" means that we ran nothing.
 
 | lead | outcome |
 |---|---|
-| Exports from another rank, on a full disk, or by `save_16bit_model` | [Mended](bug-odd-exports-lose-their-taint.md) |
-| `Trainer` on more ranks; reloads every second epoch; folders in a report-only job; `--local_rank` | [Mended](bug-small-gaps-in-frameworks-starts.md) |
+| Exports from another rank, on a full disk, or by `save_16bit_model` | [Mended](bugs/odd-exports-lose-their-taint.md) |
+| `Trainer` on more ranks; reloads every second epoch; folders in a report-only job; `--local_rank` | [Mended](bugs/small-gaps-in-frameworks-starts.md) |
 | A proof from a copy with `group_by_length` | It passed, and so did a restart. The rows had one length |
 | The same with a stream that begins again | `Trainer`'s own resume gives other data. The first try withdraws, and the command's second gives all back. A restart is refused, with a way on |
 | Fine-tuning in place | The script replaces its own base. A verifier's `from_pretrained` then fails, before any step |

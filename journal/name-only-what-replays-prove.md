@@ -3,8 +3,8 @@
 **The problem.** Two kinds of verdict rested on no replay of the accused's work, and both named healthy chips.
 
 - *Damaged messages.* Three links named a chip, with two witnesses that fetched the message again. That repeats nothing that the chip did.
-  [A bad switch port](bug-a-bad-switch-port-gets-its-hosts-chip-named.md), [a faulty network](bug-faulty-switch-gets-a-healthy-chip-named.md) and three bad senders leave the same records.
-- *Damage at rest in a PyTorch job.* Replicas outvoted a tensor if one bit had changed, or if it was the chip's second case. [A kept pointer](bug-hidden-write-gets-a-healthy-chip-named.md) does the first.
+  [A bad switch port](bugs/a-bad-switch-port-gets-its-hosts-chip-named.md), [a faulty network](bugs/faulty-switch-gets-a-healthy-chip-named.md) and three bad senders leave the same records.
+- *Damage at rest in a PyTorch job.* Replicas outvoted a tensor if one bit had changed, or if it was the chip's second case. [A kept pointer](bugs/hidden-write-gets-a-healthy-chip-named.md) does the first.
   A kernel that writes past its buffer for one odd batch does the second: it named a healthy chip after one restart, and then its spare.
 
 We had called these impossible to mend, since no rule can tell the causes apart. That is true, but it shows only that we cannot both name every faulty chip and never name a healthy one. The second promise wins.

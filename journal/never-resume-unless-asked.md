@@ -4,7 +4,7 @@
 
 | option | result |
 |---|---|
-| [Compare the command, its files and what it builds](bug-a-second-experiment-gets-the-first-ones-weights.md) | About 400 lines, widened after four reviews. Two wrong answers stayed: an experiment that differs only in a variable, and one after an old release's run |
+| [Compare the command, its files and what it builds](bugs/a-second-experiment-gets-the-first-ones-weights.md) | About 400 lines, widened after four reviews. Two wrong answers stayed: an experiment that differs only in a variable, and one after an old release's run |
 | Begin at step 0, as the script says | Not built. It trains over the run's checkpoints, and a crashed job loses its training in silence |
 | Refuse, unless the script, a variable or a scheduler asks | Chosen. It closes both, and deletes the comparison |
 

@@ -4,7 +4,7 @@
 
 ## A restart, or a second experiment?
 
-Lightning's loggers take a new folder at every start, so the two look alike. [Settings cannot tell them apart](bug-lightning-versions-look-like-a-restart.md). So a job that would save in a new folder goes on only if something says so: the script's `ckpt_path`, `REPLAYAUDIT_RESUME`, which `supervise` sets, `REPLAYAUDIT_FOLDER`, or the scheduler.
+Lightning's loggers take a new folder at every start, so the two look alike. [Settings cannot tell them apart](bugs/lightning-versions-look-like-a-restart.md). So a job that would save in a new folder goes on only if something says so: the script's `ckpt_path`, `REPLAYAUDIT_RESUME`, which `supervise` sets, `REPLAYAUDIT_FOLDER`, or the scheduler.
 
 The first trial believed any count of restarts above 0. That undoes the refusal: under `torchrun --max-restarts`, the refused experiment is started again with a count of 1. So the run's folder notes the scheduler's name for the job and its count, and only a higher count under that name is a restart. torchrun names every job `none` by default, so such a job goes by its launch's folder of logs. A refusal also takes the note of a shared name away.
 

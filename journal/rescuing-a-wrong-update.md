@@ -27,7 +27,7 @@ A profile of a busy run put about 0.3 s between the verdict and the script's exi
 The supervisor could skip it by killing the job once its rescue is graded, but that would also kill the script's own handlers. It was left alone.
 On idle cores, in three runs, the verdict was 0.3 s less to 0.5 s more from the first step than an unaudited job's failure was, and 2.3 to 2.8 s more than its launch.
 
-With these fixes and [that of an abort at exit](bug-gloo-aborts-a-job-at-its-exit.md), all 50 seeds of the campaign held. They ran in three batches, as the first ran out of time.
+With these fixes and [that of an abort at exit](bugs/gloo-aborts-a-job-at-its-exit.md), all 50 seeds of the campaign held. They ran in three batches, as the first ran out of time.
 A job of 64 ranks and 2,000 steps did not finish in eight minutes on 32 idle cores, so clearing was measured on 64 steps. That is only two tasks, which says nothing of eight replayers.
 
 ## What the script has made of the wrong weights

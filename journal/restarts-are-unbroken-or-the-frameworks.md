@@ -6,10 +6,10 @@ We did not hand all restarts back to the frameworks. Proofs from clean copies ne
 
 | case | what was done | cost |
 |---|---|---|
-| [Report-only](bug-a-report-only-lightning-restart-has-other-bits.md) | It mends nothing, not even DDP's buckets. The step log says so. A proof across it refuses, and the command proves that checkpoint first | If that was pruned, the run stays `screened` |
-| [Persistent workers](bug-lightning-skips-batches-twice.md) | They are no longer assumed to begin again | If they draw, done batches come again, as in Lightning itself |
-| [Reloaded loaders](bug-persistent-workers-get-another-shuffle.md) | Rebuilt as an unbroken job has them. Of 9 combinations of workers and reloads, each restarted 9 times, 7 passed before and 9 now | More code |
-| [A coarse clock](bug-a-coarse-clock-misleads-a-ddp-restart.md) | DDP is asked to rebuild its buckets after its first step | One private call |
+| [Report-only](bugs/a-report-only-lightning-restart-has-other-bits.md) | It mends nothing, not even DDP's buckets. The step log says so. A proof across it refuses, and the command proves that checkpoint first | If that was pruned, the run stays `screened` |
+| [Persistent workers](bugs/lightning-skips-batches-twice.md) | They are no longer assumed to begin again | If they draw, done batches come again, as in Lightning itself |
+| [Reloaded loaders](bugs/persistent-workers-get-another-shuffle.md) | Rebuilt as an unbroken job has them. Of 9 combinations of workers and reloads, each restarted 9 times, 7 passed before and 9 now | More code |
+| [A coarse clock](bugs/a-coarse-clock-misleads-a-ddp-restart.md) | DDP is asked to rebuild its buckets after its first step | One private call |
 
 The first trial had three gaps:
 

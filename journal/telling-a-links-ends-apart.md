@@ -95,7 +95,7 @@ It stays open, and `test_three_bad_senders_never_frame_a_receiver` arranges it. 
 | **3** | **76.2%** | 13,400 | 53,000 |
 
 The last two columns allow for links being forgotten, and are from 400,000 draws. For 99% within 20,000 steps, the rate must be 1 in 2,400. So promise 3 does not hold for
-random faults in messages. Nothing is certified wrongly meanwhile: each such fault is caught in its own step, and the suspects are shown. [Probes](bug-random-message-faults-miss-the-deadline.md) have since raised the 76% to 93%.
+random faults in messages. Nothing is certified wrongly meanwhile: each such fault is caught in its own step, and the suspects are shown. [Probes](bugs/random-message-faults-miss-the-deadline.md) have since raised the 76% to 93%.
 
 ## Errors that cancel
 

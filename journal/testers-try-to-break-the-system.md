@@ -42,7 +42,7 @@ After those fixes, the check broke only promise 4 again, with seeds 6173 (3 node
 `make check-promises` broke only promise 4, with seeds 5737 (3 nodes) and 8164 (5 nodes).
 
 Four new testers attacked the fixes, and wrote 15 more reports. Again most were of something that a fix had broken. Rolling upgrades from e35fd74 under load and faults lost none of 7,400 verdicts.
-Two regressions were kept with no attempt to mend them, as they only stop a job and the old bugs gave wrong answers: [a fused optimizer's write](bug-a-write-without-a-version-stops-a-late-wait.md), and a changed batch after an unrelated wait.
+Two regressions were kept with no attempt to mend them, as they only stop a job and the old bugs gave wrong answers: [a fused optimizer's write](bugs/a-write-without-a-version-stops-a-late-wait.md), and a changed batch after an unrelated wait.
 
 Two more testers attacked those repairs, and wrote 5 reports: two regressions, a hole in a fix, and two older bugs. Then, at d667afa, the check broke only promise 4 again, with seeds 9311 (3 nodes) and 6052 (5 nodes).
 A last tester attacked the repairs of those, and found one more regression, for a checkpoint that was moved to a subfolder. Its fix is the tester's own line, and nobody attacked it.

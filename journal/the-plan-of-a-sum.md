@@ -17,7 +17,7 @@ Known sums now use the job's own reduction where that is exact, since an average
 
 ## Telling a plan from a fault
 
-An earlier entry [gave this up](bug-sums-that-look-wrong-stop-a-healthy-job.md): twins that differ within the bound look the same either way. They do in one sum. What we considered:
+An earlier entry [gave this up](bugs/sums-that-look-wrong-stop-a-healthy-job.md): twins that differ within the bound look the same either way. They do in one sum. What we considered:
 
 | option | why not, or why |
 |---|---|

@@ -1,6 +1,6 @@
 # Trying the bugs that had "no fix"
 
-**The problem.** Many rows of [the known bugs](the-known-bugs-of-25607662.md) repeated one review's argument. We tried the worst. Three could be mended: [a faulty network](bug-faulty-network-makes-a-healthy-lone-suspect.md), [a child process](bug-reruns-repeat-a-child-process.md) and [a posted receive](bug-a-tally-waits-behind-a-posted-receive.md).
+**The problem.** Many rows of [the known bugs](the-known-bugs-of-25607662.md) repeated one review's argument. We tried the worst. Three could be mended: [a faulty network](bugs/faulty-network-makes-a-healthy-lone-suspect.md), [a child process](bugs/reruns-repeat-a-child-process.md) and [a posted receive](bugs/a-tally-waits-behind-a-posted-receive.md).
 These stay open. Each has an expected failure, and a line in the README.
 
 | bug | what we ran | result |
@@ -15,7 +15,7 @@ These stay open. Each has an expected failure, and a line in the README.
 | A one-off's chip dies before its alarm is stored | Reproduced; no fix was built | The restart redoes the step rightly, and nothing differs from a healthy crash |
 | A hung rank is given up late | The attacks with gloo's own timeout | Eight cases that set a deadline passed, but the three whose witnesses exit in a replay took 414 s. A shorter wait would end jobs that survive a pause without the audit |
 | A late race on two hosts | Reproduced; no fix was built | An earlier trial of that rule trained on through two erratic chips. A race that is lost just once stops no job |
-| DDP's order is unknown on a coarse clock | Equal times for all gradients | A restart keeps its bits with reruns, or after two steps. Only a job without reruns that had one step does not. [A fix was tried](bug-a-coarse-clock-misleads-a-ddp-restart.md) |
+| DDP's order is unknown on a coarse clock | Equal times for all gradients | A restart keeps its bits with reruns, or after two steps. Only a job without reruns that had one step does not. [A fix was tried](bugs/a-coarse-clock-misleads-a-ddp-restart.md) |
 
 ## The loosened tests
 

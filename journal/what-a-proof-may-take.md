@@ -28,7 +28,7 @@ Weights that a script copies in by hand still count as given. To distrust every 
 | If any rank drew | Damage that undoes the only draws is proved. A position is one number, so one flipped bit can do that |
 | Always (chosen) | Both are noticed |
 
-Going on runs the script's code after the save, which a verifier has not written. So it now gets links to a read-only mount of the proof's copy, in that place. That mends [an older needless stop](bug-a-verifier-dies-in-the-code-after-its-save.md) for the target's save.
+Going on runs the script's code after the save, which a verifier has not written. So it now gets links to a read-only mount of the proof's copy, in that place. That mends [an older needless stop](bugs/a-verifier-dies-in-the-code-after-its-save.md) for the target's save.
 A real copy would lie in memory, on every node. A script that reads or deletes an *earlier* save by name still fails, and now also if only its target's save is followed by that code.
 
 A copy whose verifier ended at the save, as most of the last release's did, is passed over, so the first proof after an upgrade begins earlier. At a restart it is still used, without any draws. That is sound, since any restart may go on from the state at the save.
@@ -47,7 +47,7 @@ A reduce-scatter needs its input too, and to hold those would keep FSDP from fre
 
 With two tries, wrong first weights that depend on a restart looked unseeded. A plain third try would withdraw healthy runs: the verifier's earlier phase has no audit, so its restart is the framework's own, and the run's was mended.
 We did not run that phase under an audit, which would report to the service and need a folder. Instead the run logs a hash of the weights with which a resumed phase ended.
-[That hash alone once withdrew a healthy run](bug-a-restarted-phase-excuses-wrong-first-weights.md), since an unsaved average differs after a restart though the weights do not. Here the verifier has the restart too.
+[That hash alone once withdrew a healthy run](bugs/a-restarted-phase-excuses-wrong-first-weights.md), since an unsaved average differs after a restart though the weights do not. Here the verifier has the restart too.
 
 **A wrong `clean` on the way.** The second try loads a checkpoint of the run's, which may hold the very error. It was refused only where the later phase's model happened to carry a note of that file, and not if the script copied the weights by hand.
 Now a try that matches is refused until each checkpoint that it loaded is proved (`test_a_second_try_takes_no_unproved_checkpoint_of_an_earlier_phase`).

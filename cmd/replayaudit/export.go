@@ -100,8 +100,8 @@ Exit codes:
 func compileFlag(cmd *cobra.Command) *bool {
 	// Reproduces any operator, such as attention or a compiled kernel, and not only elementwise ones and plain
 	// products. Off, as a crafted call could take over this process. Give it only if you trust every host of the job.
-	// Gain not measured. See journal/bug-a-crafted-call-reaches-other-memory.md and
-	// journal/bug-export-runs-code-from-a-saved-call.md.
+	// Gain not measured. See journal/bugs/a-crafted-call-reaches-other-memory.md and
+	// journal/bugs/export-runs-code-from-a-saved-call.md.
 	return cmd.Flags().Bool("compile", false, "run any operator, and compile a kernel's source if the call has one; whoever wrote the call can then do anything as you")
 }
 

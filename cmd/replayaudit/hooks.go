@@ -18,7 +18,7 @@ func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 	webhook := cmd.Flags().String("webhook", "", "POST each verdict and lone suspect to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
 	program := cmd.Flags().String("hook", "", "run this program for each verdict and lone suspect, at least once; see docs/operations.md")
 	// Keeps new pods off a named host unattended. Off, as it takes the right to change every node. The Helm chart gives it for
-	// service.cordon. Gain not measured. See journal/bug-the-chart-cannot-cordon.md.
+	// service.cordon. Gain not measured. See journal/bugs/the-chart-cannot-cordon.md.
 	cordon := cmd.Flags().Bool("cordon", false, "in a Kubernetes pod, cordon the node of each verdict and lone suspect")
 	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook or --cordon for at most this many hosts in any hour; the others wait")
 	return func() (hooks []hook.Hook, failure error) {

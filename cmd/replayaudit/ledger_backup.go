@@ -148,7 +148,7 @@ func download(cmd *cobra.Command, anyNode func(func(*ledger.Remote) error) error
 // keepFlag returns a function that loads the credentials of --keep.
 func keepFlag(cmd *cobra.Command) func() ([]*credential.Credential, error) {
 	// Lets in a key that an older ledger refuses. Off, as that may be a stolen one. Give it for each holder whose
-	// credential is newer than that ledger. Gain not measured. See journal/bug-a-restore-shuts-out-newer-keys.md.
+	// credential is newer than that ledger. Gain not measured. See journal/bugs/a-restore-shuts-out-newer-keys.md.
 	folders := cmd.Flags().StringArray("keep", nil, "the folder of a credential that is to be the only good one of its holder; may be repeated")
 	return func() (all []*credential.Credential, err error) {
 		for _, folder := range *folders {

@@ -63,7 +63,7 @@ class Settings:
     listen_host: str = "127.0.0.1"
     # At 1, a PyTorch job also sees one-off errors outside products, for about three times the work,
     # which is why it is not the default. Raise it on hardware that you suspect. See
-    # journal/bug-one-off-outside-products-goes-unseen.md. In an exact job without its self-check,
+    # journal/bugs/one-off-outside-products-goes-unseen.md. In an exact job without its self-check,
     # a share of 0.05 added 7.8% to the time, and named a rarely faulty chip in 22 of 100 seeds. A
     # share of 1 added 99%, and named it in 4 of 4. See journal/baseline.md.
     replay_share: float = 0.0

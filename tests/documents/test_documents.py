@@ -11,7 +11,7 @@ import pytest
 ROOT = Path(__file__).parents[2]
 BINARY = Path(sys.executable).with_name("replayaudit")
 MANUALS = [ROOT / "README.md", *sorted(ROOT.glob("[de]*/**/*.md"))]  # docs, deploy and examples
-JOURNAL = sorted(ROOT.glob("journal/*.md"))
+JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 
 
 def each_of(pages):
@@ -43,8 +43,9 @@ def test_links_lead_somewhere(page):
 
 
 def test_the_journal_lists_every_entry():
-    index = (ROOT / "journal/README.md").read_text()
-    assert [page.name for page in JOURNAL if f"({page.name})" not in index] == ["README.md"]
+    indexes = {page.parent: page.read_text() for page in JOURNAL if page.name == "README.md"}
+    unlisted = {page.name for page in JOURNAL if f"({page.name})" not in indexes[page.parent]}
+    assert unlisted == {"README.md"}
 
 
 def test_each_known_issue_names_its_test():

@@ -1,7 +1,7 @@
 """A time limit for processes that share their cores with other tests.
 
 It leaves out the time in which one of them was ready to run and had no core. A job that sleeps or
-spins still uses it up. See journal/bug-starved-jobs-are-called-hung.md.
+spins still uses it up. See journal/bugs/starved-jobs-are-called-hung.md.
 """
 
 import contextlib

@@ -9,7 +9,7 @@ service:
   credentialSecret: replayaudit-node
   storage: 20Gi
   # Cordons each named host and lone suspect. Off, as the pods then may change every node. Set it once
-  # you want that done unattended. Gain not measured. See journal/bug-the-chart-cannot-cordon.md.
+  # you want that done unattended. Gain not measured. See journal/bugs/the-chart-cannot-cordon.md.
   cordon: false
   # More flags of `replayaudit serve`, such as --webhook.
   # None by default. cmd/replayaudit/serve.go and hooks.go say what each gains, why it is off and

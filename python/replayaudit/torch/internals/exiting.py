@@ -3,7 +3,7 @@
 Its threads free a collective's tensors just after the caller has gone on, and need the interpreter
 for that. One that asks for it while Python shuts down is ended inside a destructor, which aborts
 the process. Destroying the group would wait for them, but a model may keep its group alive.
-See journal/bug-gloo-aborts-a-job-at-its-exit.md.
+See journal/bugs/gloo-aborts-a-job-at-its-exit.md.
 """
 
 import atexit
