@@ -1,6 +1,7 @@
 """A script that never asks for the next step still has its last update verified."""
 
 import contextlib
+import os
 import subprocess
 import sys
 
@@ -102,6 +103,39 @@ def test_an_interrupt_that_finds_one_update_unfinished_makes_no_suspect(tmp_path
 
 def test_finish_writes_the_checkpoint_of_the_last_step(tmp_path):
     assert run(tmp_path, leaves, "finish", False).recommended == 4
+
+
+def ends_at_step_3(me, how):
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    for rows in me.steps(model, optimizer, 3 if how == "by itself" else 9):
+        if NOW["step"] == 4:
+            if how == "with other weights":
+                next(model.parameters()).detach().zero_()
+            torch.rand(1)
+            me.audit.finish()
+            break
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(
+    ("how", "last"), [("by itself", 3), ("in the next turn", 3), ("with other weights", 2)]
+)
+def test_a_last_step_gets_a_checkpoint_though_none_is_due(tmp_path, how, last):
+    got = run(tmp_path, ends_at_step_3, how, ranks=2)
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), last)
+    if last == 3:
+        [path] = got.folder.glob("attempt-*-step-3")
+        assert run(tmp_path, proves_step_3, how, ranks=2, verify=str(path)).error == ""
+        assert "step-3-verified" in got._command("resume", accept="clean")
+
+
+def proves_step_3(me, how):
+    os.environ["REPLAYAUDIT_HOST"] = f"v{me.rank}"
+    with contextlib.suppress(SystemExit):
+        ends_at_step_3(me, how)
 
 
 KEEPS_ITS_STEPS = """
