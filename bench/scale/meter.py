@@ -12,6 +12,7 @@ import threading
 import time
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -35,7 +36,10 @@ _PLUMBING = "side_channel.py", "connection.py", "tally.py", "tree.py", "files.py
 class Meter:
     """Make it on the main thread. `clock_offset_s` turns this machine's time into machine 0's."""
 
-    def __init__(self, clock_offset_s: float, watches_machine: bool) -> None:
+    def __init__(
+        self, clock_offset_s: float, calls: Callable[[], dict[str, int]], watches_machine: bool
+    ) -> None:
+        self._calls = calls
         self.phases: list[dict[str, Any]] = []
         self._offset_s, self._watches_machine = clock_offset_s, watches_machine
         self._thread = threading.get_ident()
@@ -77,7 +81,9 @@ class Meter:
         socket.socket.sendall, Tally.take = sendall, timed_take
 
     def _totals(self) -> dict[str, float]:
-        totals = dict(self._counts) | {
+        totals = {
+            **self._counts,
+            **self._calls(),
             "wall_s": time.monotonic(),
             "cpu_s": time.thread_time(),
             "all_threads_cpu_s": time.process_time(),

@@ -1,8 +1,9 @@
 """Runs a PyTorch job of many ranks, and records where its time goes. table.py reads the record.
 
     plain     trains a tiny model unaudited, with checkpoints
-    audited   trains it with samples and checkpoints, until one chip flips a bit and is named
-    restart   goes on from there, with a spare in place of that chip's host
+    audited   trains it with samples, checkpoints and a log, until a chip flips a bit and is named
+    look back has a spare replay that chip's steps, which ends the doubt about the checkpoints
+    restart   goes on from the newest, with the spare in place of that chip's host
 
 The ranks are forked from a process that has imported PyTorch. The service and the agents are real.
 On one machine, which poses as several hosts and starts a service of its own:
@@ -22,6 +23,7 @@ import gc
 import json
 import multiprocessing
 import os
+import pickle
 import resource
 import socket
 import subprocess
@@ -41,7 +43,6 @@ from watch import Address, Watch, ask, ask_time, tell_time
 
 from replayaudit.record.spool import find_command
 from replayaudit.standin.local import free_address
-from replayaudit.torch import preflight
 
 JOBS = "plain", "audited", "restart"
 FORK = multiprocessing.get_context("fork")
@@ -83,6 +84,26 @@ def run_job(options: argparse.Namespace, job: str, store: dist.Store) -> dict[st
         "unsettled": watch.unsettled,
         "told": watch.told,
     }
+
+
+def look_back(options: argparse.Namespace) -> dict[str, Any]:
+    """Raises SystemExit unless the doubt has ended."""
+    (given := options.scratch / "options").write_bytes(pickle.dumps(options))
+    replayer = sys.executable, one_rank.__file__, given
+    line = "look-back", one_rank.RUN, "--service", options.service, "--", *replayer
+    steps = ask(options.service, "status", one_rank.RUN)["runs"][0]["doubtful"]["to_replay"][0]
+    began_s = time.monotonic()
+    done = subprocess.run(
+        [find_command(), *line],
+        env=os.environ | {"REPLAYAUDIT_HOST": "spare"},
+        stderr=subprocess.STDOUT,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    if done.returncode:
+        sys.exit(f"look back: exit code {done.returncode}\n{done.stdout}")
+    count = sum(each["through"] - each.get("after", 0) for each in steps["steps"])
+    return {"job": "look back", "steps": count, "seconds": round(time.monotonic() - began_s, 2)}
 
 
 def first_failure(
@@ -161,11 +182,19 @@ def measure(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         stack.enter_context(command(log, "agent", "--spool", spool, "--service", options.service))
     for job in JOBS:
         mine = {"job": job, "per_host": options.per_host} | run_job(options, job, store)
-        store.set(f"{job}/{options.machine}", zstandard.compress(f"{json.dumps(mine)}\n".encode()))
+        store.set(f"{job}/{options.machine}", packed(mine))
         if options.machine == 0:
             with open(options.out / "record", "ab") as record:
                 record.writelines(store.get(f"{job}/{each}") for each in range(options.machines))
-            print(job, mine["ranks"][0]["outcome"], flush=True)
+                print(job, mine["ranks"][0]["outcome"], flush=True)
+                if job == "audited":
+                    record.flush()
+                    record.write(packed(found := look_back(options)))
+                    print(found, flush=True)
+
+
+def packed(line: dict[str, Any]) -> bytes:
+    return zstandard.compress(f"{json.dumps(line)}\n".encode())
 
 
 def address(text: str) -> Address:
@@ -204,8 +233,6 @@ def main() -> None:
         parser.error("several machines need --scratch, --master and --service")
     if (options.out / "run").exists():
         parser.error(f"{options.out} has a run already")
-    if options.mixed_processors:
-        preflight._processor = str
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # The store serves every rank.
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if options.machines == 1:

@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 import zstandard
+from counts import NAMES
 
 from replayaudit.group.side_channel import FAN_OUT
 
@@ -46,6 +47,10 @@ def finishes(times_s: Iterable[float]) -> Json:
 
 def requests(times_s: Iterable[float]) -> Json:
     return spread(times_s, typical=50, slowest_1_percent=99, worst=100)
+
+
+def counted(by_rank: list[int]) -> Json:
+    return {"typical": median(by_rank), "most": max(by_rank), "all": sum(by_rank)}
 
 
 def seconds_by_use(costs: list[Json], by_place: bool = False) -> Counter[str]:
@@ -145,6 +150,7 @@ class Job:
         others_s = total("all_threads_cpu_s") - total("cpu_s") - total("meter_cpu_s")
         return {
             "finished_s": finishes(ends_s),
+            "counts": {name: counted([each.get(name, 0) for each in costs]) for name in NAMES},
             "first_90_percent": {
                 "seconds": rounded(seconds_by_use(first)),
                 "places": rounded(seconds_by_use(first, by_place=True), 14),
@@ -169,11 +175,14 @@ def rows(record: str) -> Iterator[Json]:
     with zstandard.open(record, "rt") as lines:
         for machine in map(json.loads, lines):
             machines[machine["job"]].append(machine)
+    looks_back = machines.pop("look back", [])
     jobs = {name: Job(each) for name, each in machines.items()}
     for name, job in jobs.items():
         which = {"ranks": len(job.ranks), "machines": len(job.machines), "job": name}
         yield which | job.summary()
         yield from (which | row for row in job.phases(jobs["plain"].pass_s()))
+        if name == "audited":
+            yield from (which | each for each in looks_back)
 
 
 if __name__ == "__main__":
