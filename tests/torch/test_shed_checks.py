@@ -13,7 +13,6 @@ from replayaudit.standin.worker import FINISHED
 from replayaudit.torch import clocks
 from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.screen.levels import Shed
-from tests.support.open_bugs import StillOpenError, promise
 from tests.torch import budget_jobs, llama_jobs, logged_jobs
 from tests.torch.budget_jobs import CHECKED, REVIEWED, THIN, TIMED
 from tests.torch.small_jobs import NOW, Ending, flip, override, run
@@ -166,22 +165,32 @@ def test_steps_of_every_kind_keep_their_bits_and_are_proved(
     assert job.grades["attempt-1-step-10-verified"] == "clean"
 
 
-def misrouting(me):
+def misrouting(me, ranks, step):
+    budget_jobs.hurry(in_turn)
     model = budget_jobs.spread(budget_jobs.transformer("experts"), "fsdp", me.size)
 
     def strike(result):
-        if me.rank == 1 and NOW["step"] == 3 and result.shape[1] == 2 and not NOW["strikes"]:
+        if me.rank in ranks and NOW["step"] == step and result.shape[1] == 2 and not NOW["strikes"]:
             result[:, 0], NOW["strikes"] = 100, 1  # The router sends every token to one expert.
 
     override("aten::mm", after=strike)
-    me.train(model, lambda rows: budget_jobs.loss_of(model, rows).backward())
+    me.train(model, lambda rows: budget_jobs.loss_of(model, rows).backward(), 8, budget=0)
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="PyTorch raises before the tally")
-def test_an_error_that_changes_the_routing_of_a_recomputed_layer_leaves_a_suspect(tmp_path):
-    try:
-        ending = run(tmp_path, misrouting)
-    except AssertionError as error:
-        assert "CheckpointError" in str(error)
-        ending = Ending(tmp_path / "run", "", set(), {}, 1)
-    promise(ending.named | ending.listed_suspects == {"h1"})
+def crash(tmp_path, *args):
+    with pytest.raises(AssertionError, match="CheckpointError"):
+        run(tmp_path, misrouting, *args)
+    return Ending(tmp_path / "run", "", set(), {}, 1)
+
+
+@pytest.mark.parametrize("step", [3, REVIEWED + 1])
+def test_an_error_that_changes_the_routing_of_a_recomputed_layer_leaves_a_suspect(tmp_path, step):
+    ending = crash(tmp_path, [1], step)
+    assert ending.named | ending.listed_suspects == {"h1"}
+    assert ending.recommended == 0
+    assert RunFolder(ending.folder).suspects_at(step + 1) == {"h1"}
+
+
+def test_a_script_that_routes_otherwise_on_every_rank_leaves_no_suspect(tmp_path):
+    ending = crash(tmp_path, [0, 1, 2], 3)
+    assert not ending.named | ending.listed_suspects

@@ -34,19 +34,28 @@ def doubts_about(
     return list(CaseFile.FromString(shared).doubts)
 
 
-def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> None:
-    """Puts in doubt the steps of a case's convicted chips or lone suspects. All ranks call it."""
+def doubt_faulty(
+    world: World, case: CaseFile, convicted: Sequence[Chip], alone: bool = False
+) -> None:
+    """Puts in doubt the steps of a case's convicted chips or lone suspects.
+
+    All ranks call it, or one does so `alone`.
+    """
+    writes = alone or world.rank == 0
     lone = len({chip.host for chip in case.suspects}) == 1
     both_ends = bool(case.links) and len(case.suspects) > 1
     lone &= not both_ends and case.work.kind != Work.shard  # as in the judge
     faulty = [*convicted, *(case.suspects if lone else ())]
     known = {doubt.chip.serial for doubt in case.doubts}
     others = [chip for chip in faulty if chip.serial not in known][: MAX_DOUBTS - len(case.doubts)]
-    case.doubts.extend(doubts_about(world, case.work, others, by_sample=False))
-    if lone and world.rank == 0:
+    if not alone:
+        case.doubts.extend(doubts_about(world, case.work, others, by_sample=False))
+    elif _has_unproved_steps(world):
+        case.doubts.extend(_look_up(world, case.work, others, by_sample=False))
+    if lone and writes:
         world.folder.note_suspect(case.suspects[0].host)
     # Earlier training may have unproved steps even if this has none. A verifier trains nothing.
-    if faulty and world.rank == 0 and (world.folder.keeps_claims or _has_unproved_steps(world)):
+    if faulty and writes and (world.folder.keeps_claims or _has_unproved_steps(world)):
         for doubt in _look_up(world, case.work, faulty, by_sample=False):
             world.folder.note_doubtful(doubt.first_attempt, case.work.attempt, id_of(doubt.chip))
 
