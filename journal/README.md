@@ -105,6 +105,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Timing release 0.4](timing-release-0.4.md) |
 | | [Timing the cheaper step](timing-the-cheaper-step.md) |
 | | [Bringing back the cheaper step: what 0.4.0.dev8 gained, and how it was checked](bringing-back-the-cheaper-step.md) |
+| | [One glance says that the audit is on, what it covers and what it costs](one-glance.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |

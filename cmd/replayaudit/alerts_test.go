@@ -8,12 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
-	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 func TestTheAlertRulesOnMadeUpSeries(t *testing.T) {
@@ -28,8 +28,8 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	t.Parallel()
 	program, dir := installed(t, "prometheus"), t.TempDir()
 	nodes, awaitLine, _ := startDemo(t)
-	other := startCluster(t, 1) // The demo's checkpoints are all clean, so it has no metrics of an unproved one.
-	other.certify("run", 10, pb.Grade_screened)
+	other := startCluster(t, 1) // The demo has none of the metrics of a supervised PyTorch job.
+	other.certifyWithFigures("run")
 	config := fmt.Sprintf("global: {scrape_interval: 1s, evaluation_interval: 1s}\nrule_files: [%q]\n"+
 		"scrape_configs: [{job_name: replayaudit, static_configs: [{targets: ['%s']}]}]",
 		inRepository(t, "deploy/prometheus/alerts.yml"), strings.Join(append(other.addresses, nodes...), "', '"))
@@ -70,7 +70,7 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	for _, panel := range grafana.Panels {
 		for _, target := range panel.Targets {
 			query := strings.ReplaceAll(target.Expr, "$run", "larchmont")
-			if strings.Contains(query, "_unproved_") {
+			if regexp.MustCompile("_unproved_|_ratio|_odds|_log_|_unrecoverable").MatchString(query) {
 				query = strings.ReplaceAll(target.Expr, "$run", "run")
 			}
 			if answer := get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query)); !strings.Contains(answer, `"value":[`) {

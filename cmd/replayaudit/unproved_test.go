@@ -54,13 +54,16 @@ func TestOnlyACleanCheckpointIsRecommendedAndANewerOneIsShownAsUnproved(t *testi
 		expect(t, "resume run"+c.service, exitFinding, "--accept "+grade.String())
 		first := c.certify("run", 10, grade)
 		c.recommends(t, nil, first)
-		expect(t, "status run"+c.service, 0, "no checkpoint is recommended", "UNPROVED", first.Path)
+		expect(t, "status run --details"+c.service, 0, "no checkpoint is recommended", "UNPROVED", first.Path)
+		if said := expect(t, "status run"+c.service, 0, "healthy", "still unproved: step 10", first.Path); strings.Contains(said, "resume from") {
+			t.Errorf("an unproved checkpoint is recommended:\n%s", said)
+		}
 
 		proved := c.certify("run", 20, pb.Grade_clean)
 		c.recommends(t, proved, nil)
 		newest := c.certify("run", 30, grade)
 		c.recommends(t, proved, newest)
-		expect(t, "status run"+c.service, 0, "resume from step 20 of attempt 1: clean", "not recommended: step 30")
+		expect(t, "status run"+c.service, 0, "resume from step 20 of attempt 1: clean", "still unproved: step 30")
 		if printed := expect(t, "resume run --accept "+grade.String()+c.service, 0, "going on, unproved"); printed != newest.Path+"\n" {
 			t.Errorf("resume printed %q", printed)
 		}

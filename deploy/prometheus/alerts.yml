@@ -98,6 +98,49 @@ groups:
           summary: "The newest certified checkpoint of run {{ $labels.run }} is missing or damaged"
           action: "Stop whatever deletes checkpoints, and copy those in: replayaudit status {{ $labels.run }}"
 
+      # These four let go of a run that has not stepped for an hour.
+      - alert: RunNotRecoverable
+        expr: |
+          max by (run) (replayaudit_run_unrecoverable) > 0
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "After a naming, run {{ $labels.run }} would wait for a person"
+          action: "replayaudit status {{ $labels.run }} says what it lacks"
+
+      - alert: LogTooShort
+        expr: |
+          max by (run) (replayaudit_run_log_steps and replayaudit_run_log_on > 0) < clamp_max(
+            max by (run) (replayaudit_run_step) - max by (run) (replayaudit_resume_step or replayaudit_run_step * 0), 20000
+          )
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replay log of run {{ $labels.run }} reaches back only {{ $value }} steps, fewer than a naming could put in doubt"
+          action: "Give the log more room, or prove a checkpoint with replayaudit verify"
+
+      - alert: ChecksTooThin
+        expr: |
+          (min by (run) (replayaudit_run_naming_odds) < 0.99 or min by (run) (replayaudit_run_coverage_ratio) < 0.9)
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A chip that seldom errs in run {{ $labels.run }} may not be named in time"
+          action: "replayaudit status --details {{ $labels.run }} gives the odds, and what the checks do not see"
+
+      - alert: AuditOverBudget
+        expr: |
+          max by (run) (replayaudit_run_cost_ratio) > max by (run) (replayaudit_run_budget_ratio)
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The audit adds {{ $value | humanizePercentage }} to run {{ $labels.run }}, which is over its budget"
+          action: "It keeps the checks that naming needs. Raise REPLAYAUDIT_BUDGET to accept that"
+
       - alert: NoQuorum
         expr: absent(replayaudit_ready == 1)
         for: 30s

@@ -73,3 +73,39 @@ tests:
         expr: count(ALERTS{alertname="LedgerFull", alertstate="firing"})
         exp_samples: [{ labels: "{}", value: 1 }]
       - { eval_time: 10m, expr: 'ALERTS{alertname="LedgerFull"}', exp_samples: [] }
+  - interval: 1m
+    input_series:
+      - { series: 'replayaudit_ready{instance="n0"}', values: 1x120 }
+      - { series: 'replayaudit_run_step{run="well"}', values: 30000+10x120 }
+      - { series: 'replayaudit_run_log_on{run="well"}', values: 1x120 }
+      - { series: 'replayaudit_run_log_steps{run="well"}', values: 25000x120 }
+      - { series: 'replayaudit_run_naming_odds{run="well"}', values: 0.99x120 }
+      - { series: 'replayaudit_run_coverage_ratio{run="well"}', values: 1x120 }
+      - { series: 'replayaudit_run_cost_ratio{run="well"}', values: 0.04x120 }
+      - { series: 'replayaudit_run_budget_ratio{run="well"}', values: 0.05x120 }
+      - { series: 'replayaudit_run_unrecoverable{run="well"}', values: 0x120 }
+      - { series: 'replayaudit_run_step{run="proved"}', values: 30000+10x120 }
+      - { series: 'replayaudit_resume_step{run="proved", grade="clean"}', values: 29900+10x120 }
+      - { series: 'replayaudit_run_log_on{run="proved"}', values: 1x120 }
+      - { series: 'replayaudit_run_log_steps{run="proved"}', values: 500x120 }
+      - { series: 'replayaudit_run_step{run="unlogged"}', values: 30000+10x120 }
+      - { series: 'replayaudit_run_log_on{run="unlogged"}', values: 0x120 }
+      - { series: 'replayaudit_run_log_steps{run="unlogged"}', values: 0x120 }
+      - { series: 'replayaudit_run_coverage_ratio{run="unlogged"}', values: 0.5x120 }
+      - { series: 'replayaudit_run_step{run="ill"}', values: 30000+10x40 30400x80 }
+      - { series: 'replayaudit_run_log_on{run="ill"}', values: 1x120 }
+      - { series: 'replayaudit_run_log_steps{run="ill"}', values: 500x120 }
+      - { series: 'replayaudit_run_naming_odds{run="ill"}', values: 0x120 }
+      - { series: 'replayaudit_run_cost_ratio{run="ill"}', values: 0.07x120 }
+      - { series: 'replayaudit_run_budget_ratio{run="ill"}', values: 0.05x120 }
+      - { series: 'replayaudit_run_unrecoverable{run="ill"}', values: 1x120 }
+    promql_expr_test:
+      - eval_time: 35m
+        expr: count by (alertname, run) (ALERTS{alertstate="firing", alertname!="CleanPointAgeing"})
+        exp_samples:
+          - { labels: '{alertname="RunNotRecoverable", run="ill"}', value: 1 }
+          - { labels: '{alertname="LogTooShort", run="ill"}', value: 1 }
+          - { labels: '{alertname="ChecksTooThin", run="ill"}', value: 1 }
+          - { labels: '{alertname="ChecksTooThin", run="unlogged"}', value: 1 }
+          - { labels: '{alertname="AuditOverBudget", run="ill"}', value: 1 }
+      - { eval_time: 110m, expr: 'ALERTS{run="ill"}', exp_samples: [] }

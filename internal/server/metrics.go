@@ -80,6 +80,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_withdrawn", "The job has applied a step that a failed sample or a verifier has withdrawn.", s.trainsOnWithdrawn(r.FullName))
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
+		run.setChecks(r)
 		if a := r.Recoverable; a != nil {
 			run.flag("run_unrecoverable", "A supervised job would need a person after a naming: it has no spare, or is too long to recover without replays.", a.Headline == incident.NotRecoverable)
 		}

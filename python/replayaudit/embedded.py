@@ -5,7 +5,6 @@ So a first try needs no deployment. The service itself is in internal/embedded.
 
 import contextlib
 import fcntl
-import logging
 import subprocess
 import tempfile
 from pathlib import Path
@@ -13,8 +12,6 @@ from pathlib import Path
 from replayaudit.record.spool import find_command
 
 _EXIT_S = 10
-
-log = logging.getLogger("replayaudit")
 
 
 def spools_of(folder: Path) -> Path:
@@ -45,11 +42,6 @@ class EmbeddedService:
             self._process = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=output, stderr=output
             )
-        log.warning(
-            "replayaudit: no service is set, so this job has its own. To ask it, now or later: "
-            "replayaudit status %s",
-            folder,
-        )
 
     def stop(self) -> None:
         self._process.terminate()

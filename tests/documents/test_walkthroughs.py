@@ -52,8 +52,12 @@ def test_the_readme_audits_a_trainer_script(shell):
     training, status = map(shell, commands("README.md", "out/first"))
     assert training.returncode == 0, training.stderr
     assert status.returncode == 0, status.stdout
-    assert "no checkpoint is recommended" in status.stdout
-    assert "UNPROVED, so not recommended: step 12 of attempt 1: screened" in status.stdout
+    opening, closing = re.findall("replayaudit: .*replayaudit status .*", training.stderr)
+    assert "3 chips on 1 host. It checks 100% of the matrix products, with a budget of" in opening
+    assert "ended at step 12, graded screened" in closing
+    assert "healthy" in status.stdout and "resume from" not in status.stdout
+    assert "still unproved: step 12 of attempt 1: screened" in status.stdout
+    assert len(status.stdout.splitlines()) < 10
 
 
 def test_the_readme_gets_a_chip_named_and_shows_what_is_printed(shell, tmp_path):

@@ -28,7 +28,7 @@ class LogNotes:
         self._noted: tuple[int, str | None] = world.lineage.attempt - 1, None
 
     def off(self, reason: str) -> None:
-        if self._world.rank == 0 and reason not in (self._said, TURNED_OFF):
+        if self._world.rank == 0 and self._said not in (None, reason):  # or the first line says it
             log.warning("replayaudit: the replay log is off: %s", reason)
         self._said = reason
         self._note(LoggedAttempt(state=LogState(reason=_short(reason))))
@@ -36,9 +36,6 @@ class LogNotes:
     def on(self, where: LoggedAttempt, writer: LogWriter, ranks_with_gaps: int) -> None:
         """`where` has all that never changes, but for the chips."""
         world, problem = self._world, writer.problem()
-        if world.rank == 0 and self._said is None:
-            size = where.state.size
-            log.warning("replayaudit: the replay log is on, in %s: %s", where.log_folder, size)
         if problem and problem != self._said:
             log.warning("replayaudit: %s's replay log: %s", world.chip.name, problem)
         self._said, reason = problem, _short(problem or _ELSEWHERE * bool(ranks_with_gaps))
