@@ -29,9 +29,18 @@ The history and the marks have separate notes, so that this routine step cannot 
 
 An id is a digest of the ledger's entries, and not of the judge's count of disputes. That count can depend on when a node evicted checkpoints, so two nodes could have differed.
 
-A node holds an origin's notes against the ledger for its heirs. `resume` does so too, from the heir's `origins/`, since the nodes may see no folders. If neither sees a clean origin's folder, its heir goes by the ledger alone: to doubt it would stop every heir of a deleted run.
+A node holds an origin's notes against the ledger for its heirs. `resume` does so too, from the heir's `origins/`, since the nodes may see no folders. If neither sees a clean origin's folder, and the ledger has lost nothing, its heir goes by the ledger alone: to doubt it would stop every heir of a deleted run.
 
-An independent review found that a job read only the notes of the name that wrote its checkpoint, so a halt from after a move could be lost unnoticed. It now requires each later name's marks too. An heir from before that move cannot find the folder, once the ledger has lost the move. Only its own note of the ledger holds it back, so the operator must look for such a halt before deleting that: `TestKnownBugALostHaltAfterALostMoveMissesEarlierHeirs`. A sound origin whose folder was deleted looks the same.
+An independent review found that a job read only the notes of the name that wrote its checkpoint, so a halt from after a move could be lost unnoticed. It now requires each later name's marks too. An heir from before that move cannot find the folder, once the ledger has lost the move, and a sound origin whose folder was deleted looks the same. So the operator's `rm` of the heir's own note gave a halted run's heir.
+
+| option | result |
+|---|---|
+| Doubt every heir of a clean origin that nobody sees | By reading: it stops every heir of a deleted run, though the ledger has lost nothing |
+| Compare the time of the restore with the run's entries | It rests on clocks |
+| Let any entry from after the restore answer for the run | A spool's backlog, or the leader's note of the run's silence, would |
+| Doubt such an heir only if the ledger was restored or overridden since it first heard of the origin | Chosen. A stream's first entry and an operator's `end` name the ledger's history, and a history shows whether it follows a loss. The way on is a link, which brings out the lost halt, or `end` |
+
+`TestALostHaltAfterALostMoveReachesEarlierHeirs` replaces the known bug's test, which staged no restore. A restore by an earlier release leaves no sign in the history, and counts as none.
 
 ## Unread findings
 

@@ -163,7 +163,7 @@ func Restore(dir string, backup io.Reader, more ...Addition) error {
 	if !d.empty() {
 		return fmt.Errorf("%s already holds a ledger; move it away first", dir)
 	}
-	r := roster{History: rand.Text()[:8]}
+	r := roster{History: afterLoss(rand.Text()[:8])}
 	_, err = d.replace(newRaftID(), func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {
 			fill := filler(func(add visitor) error { return ReadBackup(backup, add) })

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
@@ -42,8 +43,8 @@ const rosterStream = ".roster"
 // A roster is the list of the cluster's nodes, as stored in the ledger itself. Raft's membership is changed
 // to follow it, one voter at a time.
 type roster struct {
-	// History identifies the ledger's past. An override appends "/" and a new random name, so that disks from
-	// before it can be recognised.
+	// History identifies the ledger's past. An override lengthens it by afterLoss, so that disks from before it
+	// can be recognised.
 	History string `json:"history"`
 	// Generation counts cold starts, and ClusterID keeps each one's raft traffic apart.
 	Generation uint64  `json:"generation"`
@@ -232,3 +233,9 @@ func (m *member) finishChange(ctx context.Context, r roster) error {
 	}
 	return nil
 }
+
+// afterLoss returns the history of a ledger that goes on from another, and may lack some of its entries.
+func afterLoss(history string) string { return history + "/" + rand.Text()[:8] }
+
+// MayHaveLostEntries reports whether the ledger was ever restored or overridden.
+func (s Status) MayHaveLostEntries() bool { return strings.Contains(s.History, "/") }

@@ -67,6 +67,16 @@ func (s *server) heldOf(r *run) *api.Held {
 	return held
 }
 
+// mayLackNewsOf reports whether the ledger may have lost what became of a run, which has had these names: a halt, or
+// a move and then a halt. If nobody sees its folder, nothing else would show that.
+func (s *server) mayLackNewsOf(names ...*run) bool {
+	return s.ledger.Status().MayHaveLostEntries() && !slices.ContainsFunc(names, func(r *run) bool {
+		r.entries.RLock()
+		defer r.entries.RUnlock()
+		return r.wholeIn == s.history()
+	})
+}
+
 // newestMark returns the id of a run's newest halt or dispute, or "".
 func (r *run) newestMark() string {
 	r.entries.RLock()

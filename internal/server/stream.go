@@ -36,6 +36,8 @@ type stream[M proto.Message] struct {
 	apply  func(M)
 	// batch, if set, is called before entries are applied, and its result afterwards, all under the lock.
 	batch func() (end func())
+	// stamp, if set, may add to a message that is about to be appended as entry seq.
+	stamp func(m M, seq uint64)
 
 	// RWMutex guards head and the state that apply changes. It is never held across I/O.
 	sync.RWMutex
@@ -129,6 +131,9 @@ func (s *stream[M]) read(ctx context.Context, from uint64, limit int) ([]ledger.
 func (s *stream[M]) append(ctx context.Context, after ledger.Head, messages []M) error {
 	entries, data, head := make([]ledger.Entry, len(messages)), make([][]byte, len(messages)), after
 	for i, m := range messages {
+		if s.stamp != nil {
+			s.stamp(m, head.Seq+1)
+		}
 		var err error
 		if data[i], err = proto.Marshal(m); err != nil {
 			return err
