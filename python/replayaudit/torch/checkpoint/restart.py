@@ -21,7 +21,15 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, same_place, write_file
 from replayaudit.record.folder import led_to, where_saved
 from replayaudit.settings import ACCEPT_DOUBTFUL, DISCARDED, FROM_SCRATCH, OFFERED
-from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership, relaunch
+from replayaudit.torch.checkpoint import (
+    asking,
+    foreign,
+    keeping,
+    outage,
+    ownership,
+    relaunch,
+    resharding,
+)
 from replayaudit.torch.checkpoint.vetting import Use, held_against, own_lineage
 from replayaudit.torch.history.proof_folder import original_of
 from replayaudit.torch.history.step_log import StepLog
@@ -260,7 +268,7 @@ def _newest_in(world: World) -> str:
     for point in reversed(world.folder.checkpoints()):
         each = world.folder.checkpoint_path(*point)
         if is_there(each / checkpoint.MANIFEST) and not is_there(each / checkpoint.DAMAGED):
-            return str(each)
+            return "" if resharding.is_anothers_start(world, each) else str(each)
     return ""
 
 
@@ -307,7 +315,8 @@ def _look_up(
         return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}", False
     if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
-    return *_ask(world, settings, _acceptable(settings, last)), False
+    path, problem = _ask(world, settings, _acceptable(settings, last))
+    return "" if resharding.is_anothers_start(world, Path(path)) else path, problem, False
 
 
 def _points(world: World) -> list[tuple[int, int]]:

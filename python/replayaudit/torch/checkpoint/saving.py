@@ -25,9 +25,10 @@ from replayaudit import reporting
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
+from replayaudit.job import PRIME
 from replayaudit.record import checkpoint
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.checkpoint import copies, failures, metadata, shards
+from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
@@ -115,16 +116,18 @@ def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> s
     return fault
 
 
-def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Path | None:
+def resume(
+    world: World, state: State, choose: Callable[[], Path | None], check_data: bool
+) -> Path | None:
     """Loads the checkpoint that `choose` gives, and returns its path. All ranks call it.
 
     If it is damaged it is marked, so that `replayaudit resume` passes it over, and `choose` is
     asked again. Raises SetupError if that gives the same path, or if the job does not fit the
-    checkpoint.
+    checkpoint. `check_data` is as in `resharding.load`.
     """
     path = first_undamaged(world, choose, lambda each: _find_damage(world, each))
     if path:
-        world.lineage, problem = _load(world, state, path)
+        world.lineage, problem = _load(world, state, path, check_data)
         refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
 
@@ -135,7 +138,7 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     The caller must then compare the state's fingerprint with the lineage's.
     """
     damage = _find_damage(world, path)
-    return (world.lineage, damage) if damage else _load(world, state, path)
+    return (world.lineage, damage) if damage else _load(world, state, path, check_data=False)
 
 
 def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
@@ -376,7 +379,7 @@ def _slots(manifest: dict[str, Any]) -> Slots:
 
 
 def _find_damage(world: World, path: Path) -> str:
-    """Hashes a checkpoint before it is loaded, one file on each rank. All ranks call it.
+    """Hashes a checkpoint before it is loaded, some of its files on each rank. All ranks call it.
 
     Damage that a second host sees in the same file is marked in the folder, and described on every
     rank. Damage that only one host sees, or an I/O error, raises SetupError instead, since the
@@ -385,8 +388,6 @@ def _find_damage(world: World, path: Path) -> str:
     manifest, problem = {}, ""
     try:
         manifest = checkpoint.read_manifest(path)
-        if manifest.get("ranks") != world.group.size:
-            raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
         if "slots" not in manifest:
             raise checkpoint.unusable(path, "an older replayaudit wrote it")
     except ValueError as error:
@@ -397,7 +398,7 @@ def _find_damage(world: World, path: Path) -> str:
         return world.side_channel.all_reduce(text.encode(), max).decode()
 
     digest, own_damage = _check_file(world, path, manifest, world.rank)
-    if world.tally.take(digests=draw(world.rank, digest))["digests"] == manifest["digests"]:
+    if world.tally.take(digests=int(digest or 0))["digests"] == manifest["digests"]:
         return ""
     world.side_channel.post("digest of own file", digest.encode())
     writer = world.roster.audited_by(world.rank, 0)
@@ -405,7 +406,8 @@ def _find_damage(world: World, path: Path) -> str:
     agreed = world.side_channel.fetch(writer, "digest of own file").decode() == digest
     if not (confirmed := anyones(damage * agreed)):
         hosts = f"{world.roster.chips[writer].host} and {world.chip.host}"
-        doubt = f"{hosts} read {path / shards.file_name(writer)} differently"
+        files = " or ".join(map(shards.file_name, _share(world, manifest, writer)))
+        doubt = f"{hosts} read {path / files} differently"
         if found := anyones(own_damage or damage):
             doubt = f"{found} in {path}, but other hosts read it well"
         if doubt := anyones("" if agreed else doubt):
@@ -416,13 +418,19 @@ def _find_damage(world: World, path: Path) -> str:
     return str(checkpoint.unusable(path, confirmed))
 
 
-def _check_file(world: World, path: Path, manifest: dict[str, Any], writer: int) -> tuple[str, str]:
-    """Returns the digest of what `writer` wrote, or else its damage. All ranks call it."""
-    digest = damage = trouble = ""
+def _share(world: World, manifest: dict[str, Any], rank: int) -> range:
+    """The writers whose files a rank checks. That is itself, unless the number of ranks is new."""
+    return range(rank, manifest["ranks"], world.group.size)
+
+
+def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
+    """Returns the sum of the digests of a rank's share, or else its damage. All ranks call it."""
+    digests, damage, trouble = 0, "", ""
     try:
-        digest = shards.check(path / shards.file_name(writer))[0]
-        with open(path / shards.file_name(writer), "rb") as file:
-            metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
+        for writer in _share(world, manifest, rank):
+            digests += draw(writer, shards.check(path / shards.file_name(writer))[0])
+            with open(path / shards.file_name(writer), "rb") as file:
+                metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
     except FileNotFoundError as error:
         damage = f"{world.chip.name} found that {Path(error.filename).name} is missing"
     except checkpoint.DamageError as error:
@@ -430,12 +438,17 @@ def _check_file(world: World, path: Path, manifest: dict[str, Any], writer: int)
     except _UNREADABLE as error:
         trouble = f"cannot read {path}: {error}"
     refuse(world, trouble)
-    return "" if damage else digest, damage
+    return "" if damage else str(digests % PRIME), damage
 
 
-def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
+def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lineage, str]:
+    def read(rank: int) -> Any:
+        return _unpack(_read_small_state(path, rank), state.device)
+
+    if resharding.is_needed(world, path):
+        return resharding.load(world, state, path, read, check_data, _UNREADABLE), ""
     try:
-        small_state, sources, layout = _unpack(_read_small_state(path, world.rank), state.device)
+        small_state, sources, layout = read(world.rank)
         state.set_layout(layout)
         _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
         extra = small_state["extra"].items()

@@ -31,7 +31,7 @@ from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.state.training import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
-_DIFFERS = -1
+DIFFERS = -1
 #: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly.
 _TRIES = 5
 #: Of what an optimizer or a framework holds, only the names are known. One further down in a
@@ -120,19 +120,19 @@ class SharedValues:
         values = self._candidates(small_state, framework or {})
         keys = {f"{self._stage} {name}": name for name in values}
         mine = {key: fingerprint_of(values[name]) for key, name in keys.items()}
-        agreed = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _agree))
+        agreed = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), agree))
         for key, name in keys.items():
-            if agreed[key] != _DIFFERS and self._first.setdefault(name, mine[key]) != mine[key]:
+            if agreed[key] != DIFFERS and self._first.setdefault(name, mine[key]) != mine[key]:
                 self._shared.add(name)
-            elif agreed[key] == _DIFFERS and name not in self._shared:
+            elif agreed[key] == DIFFERS and name not in self._shared:
                 self._own.add(name)
-        if _DIFFERS not in agreed.values():
+        if DIFFERS not in agreed.values():
             return "", []
         averages = self._averaged_weights()
         disputed = {
             key: (_steady_fingerprint(values[name]), self._is_declared(name) or name in averages)
             for key, name in keys.items()
-            if agreed[key] == _DIFFERS and name in self._shared
+            if agreed[key] == DIFFERS and name in self._shared
         }
         return self._find_dissent(disputed)
 
@@ -211,8 +211,9 @@ def _steady_fingerprint(value: Any) -> int:
     return mode(fingerprint_of(value) for _ in range(_TRIES if isinstance(value, Tensor) else 1))
 
 
-def _agree(items: list[bytes]) -> bytes:
+def agree(items: list[bytes]) -> bytes:
+    """Merges tables of fingerprints, in JSON."""
     agreed: dict[str, int] = {}
     for key, value in (pair for item in items for pair in json.loads(item).items()):
-        agreed[key] = value if agreed.get(key, value) == value else _DIFFERS
+        agreed[key] = value if agreed.get(key, value) == value else DIFFERS
     return json.dumps(agreed).encode()

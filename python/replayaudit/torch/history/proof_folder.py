@@ -19,9 +19,9 @@ from replayaudit.torch.preflight import SetupError, refuse
 
 #: The files in it besides the checkpoint: the command's list, a sign that a job has begun to use
 #: the folder, one that it has reported its copy, what it has withdrawn instead, its wish for
-#: another start, and why it has refused.
-OWN_FILES = "order", "taken", "proved", "dissent", "refuted", "retry", "refusal"
-ORDER, TAKEN, PROVED, DISSENT, REFUTED, RETRY, REFUSAL = OWN_FILES
+#: another start, why it has refused, and the stretch that must be proved first.
+OWN_FILES = "order", "taken", "proved", "dissent", "refuted", "retry", "refusal", "stretch"
+ORDER, TAKEN, PROVED, DISSENT, REFUTED, RETRY, REFUSAL, STRETCH = OWN_FILES
 #: In the command's list, this comes before a clean copy that the proof must not begin at.
 PASSED_OVER = "!"
 #: As a retry's start, it asks for the same one. In the list, it comes before what that try found.
@@ -102,6 +102,13 @@ class ProofFolder:
                 write_file(self.path / RETRY, f"{found} {start}".encode())
                 return True
         return False
+
+    def note_stretch(self, end: Point, ranks: int) -> None:
+        """Asks the command to prove that checkpoint first, with so many ranks."""
+        if self._is_ordered:
+            with contextlib.suppress(OSError):
+                text = f"{end.attempt} {end.step} {ranks} {self._world.group.size}"
+                write_file(self.path / STRETCH, text.encode())
 
     def abandon(self, error: BaseException) -> None:
         """Deletes it after a failure, unless the command that made it will."""

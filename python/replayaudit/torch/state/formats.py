@@ -116,11 +116,8 @@ def read_distributed(path: Path) -> dict[str, Any]:
         entry, filled = metadata.state_dict_metadata[key], 0
         values = torch.empty(sizes, dtype=entry.properties.dtype, device="cpu")
         for chunk in entry.chunks:
-            spans = zip(offsets, sizes, chunk.offsets, chunk.sizes, strict=True)
-            shared = [(max(a, b), min(a + m, b + n)) for a, m, b, n in spans]
-            if all(start < stop for start, stop in shared):
-                piece = entry_at(key, chunk.offsets)[_within(shared, chunk.offsets)]
-                values[_within(shared, offsets)] = piece
+            if shared := overlap(offsets, sizes, chunk):
+                values[shared[0]] = piece = entry_at(key, chunk.offsets)[shared[1]]
                 filled += piece.numel()
         if filled != values.numel():
             raise ValueError(f"the chunks of {key} do not fit together")
@@ -131,6 +128,15 @@ def read_distributed(path: Path) -> dict[str, Any]:
         with contextlib.suppress(pickle.UnpicklingError):
             found[key] = partial(part, key) if hasattr(entry, "chunks") else entry_at(key, ())
     return found
+
+
+def overlap(offsets: list[int], sizes: list[int], chunk: Any) -> list[tuple[slice, ...]]:
+    """Where the values that a part shares with a stored chunk lie in each, or [] if it has none."""
+    spans = zip(offsets, sizes, chunk.offsets, chunk.sizes, strict=True)
+    shared = [(max(a, b), min(a + m, b + n)) for a, m, b, n in spans]
+    if all(start < stop for start, stop in shared):
+        return [_within(shared, offsets), _within(shared, chunk.offsets)]
+    return []
 
 
 def _within(spans: list[tuple[int, int]], origin: Sequence[int]) -> tuple[slice, ...]:
