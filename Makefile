@@ -5,7 +5,7 @@ export TORCH_EXTENSIONS_DIR ?= $(CURDIR)/.venv/torch-extensions
 # The tests start thousands of processes, which would each compile our Python anew.
 unexport PYTHONDONTWRITEBYTECODE
 
-NATIVE := go.mod go.sum $(shell find python -name '*.[ch]') \
+NATIVE := go.mod go.sum scenarios/scenarios.go scenarios/demo.toml $(shell find python -name '*.[ch]') \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
 
 .PHONY: all torch test quick durations lint test-python test-go demo proto lock clean
@@ -71,7 +71,7 @@ lint: all .venv/.torch
 	.venv/bin/ruff check .
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
-	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l cmd internal) && test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l cmd internal scenarios) && test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
 
@@ -138,7 +138,7 @@ test-service: go-tests-built
 # To keep the dashboard up afterwards: make demo STAY=1
 # STAY is off, so that a demo ends by itself. Gain not measured; no journal entry.
 demo: all
-	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo $(if $(STAY),--stay)
+	.venv/bin/replayaudit drill demo $(if $(STAY),--stay)
 
 # A whole incident under `supervise`.
 .PHONY: demo-llama prove-llama

@@ -11,23 +11,31 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 	"github.com/replayaudit/replayaudit/internal/typed"
+	"github.com/replayaudit/replayaudit/scenarios"
 )
+
+func loadScenario(name string) (*scenario.Scenario, error) {
+	if name == "demo" {
+		return scenario.Parse(scenarios.Demo)
+	}
+	return scenario.Load(name)
+}
 
 func init() {
 	var out, service string
 	var only []string
 	var stay bool
 	command := &cobra.Command{
-		Use:   "drill SCENARIO.toml",
+		Use:   "drill demo|SCENARIO.toml",
 		Short: "Start a cluster, train under it, stage faults, and check that the promises held",
 		Long: `Start a cluster on this machine, train under it, stage a scenario's faults, and check
-what happened against the promises. docs/drills.md describes scenarios and histories.
+what happened against the promises. The scenario "demo" is built in. docs/drills.md describes scenarios and histories.
 
 The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill could not run.`,
-		Example: "  replayaudit drill scenarios/demo.toml --out out/demo",
+		Example: "  replayaudit drill demo",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := loadScenario(args[0])
 			if err != nil {
 				return err
 			}

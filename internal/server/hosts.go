@@ -41,7 +41,8 @@ func (s *server) hostsHere(ctx context.Context, request *api.HostsRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	matches := func(name string) bool { return strings.Contains(name, request.Search) }
+	search := strings.ToLower(request.Search)
+	matches := func(name string) bool { return strings.Contains(strings.ToLower(name), search) }
 	all, unknown := r.hosts(s.SilentAfter, &s.machines)
 	fleet := s.fleet()
 	var hosts []*api.Host

@@ -9,7 +9,12 @@ import runpy
 import sys
 from typing import Any
 
-from replayaudit.torch import adapters
+try:
+    from replayaudit.torch import adapters
+except ModuleNotFoundError as error:
+    if error.name != "torch":
+        raise
+    sys.exit("replayaudit.launch needs PyTorch: run pip install 'replayaudit[torch]'")
 
 
 def main(argv: list[str], **options: Any) -> None:

@@ -3,7 +3,6 @@
 # adds one package, one command and the verifier's hook, and runs the demo's drill. Usage: wheel.sh WHEEL
 set -euo pipefail
 wheel=$(realpath "$1")
-scenario=$(realpath "$(dirname "$0")/../../scenarios/demo.toml")
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
@@ -31,5 +30,5 @@ for source in sources:
 PYTHON
 
 bare replayaudit --version
-bare replayaudit drill "$scenario" --out drill
+bare replayaudit drill demo
 echo "The wheel installs and runs without Go or a compiler."

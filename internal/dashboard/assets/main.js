@@ -108,7 +108,7 @@ function drawRuns(runs) {
   const chosen = runs.find(isChosen)?.run ?? "";
   if (byId("run").value !== chosen) byId("run").value = chosen;
   const others = runs.filter((run) => !isChosen(run) && troubled(run));
-  show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, "other run")} in trouble: `,
+  show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, chosen ? "other run" : "run")} in trouble: `,
     others.slice(0, 4).map((run) => runLink(run.full_name))));
 }
 
@@ -133,6 +133,16 @@ function askNodes({ stale, leader }) {
   if (mine.asking || (Date.now() - mine.time < DETAILS_FRESH_MS && !mine.members.some((member) => member.problem))) return;
   Object.assign(mine, { asking: true, time: Date.now() });
   call("Status", { ask_nodes: true }).catch(() => ({ members: [] })).then(({ members }) => Object.assign(mine, { members, asking: false }));
+}
+
+let aimedAt;
+
+/** Scrolls a run's timeline, once, to its resume point, or else to its newest steps. */
+function aimTimeline(run) {
+  if (aimedAt === run) return;
+  aimedAt = run;
+  const box = byId("timeline"), ring = box.querySelector(".ring")?.getBoundingClientRect();
+  box.scrollLeft += ring ? ring.x - box.getBoundingClientRect().x - box.clientWidth / 2 : box.scrollWidth;
 }
 
 /** Draws the whole page. Returns why it may be out of date, if it may. */
@@ -164,6 +174,7 @@ async function draw() {
   }
   show("empty", found.refusal || (status.runs.length ? `No run is called ${chosenRun()}. Choose one above.` : "No run has sent evidence yet."));
   reveal(run ? "details" : "empty");
+  if (run) aimTimeline(run.full_name);
   return status.problem;
 }
 
@@ -205,6 +216,7 @@ byId("sign-in").onsubmit = (event) => {
 };
 onhashchange = () => { // What is drawn belongs to the view that was left.
   show("empty", "The node has given no answer for this view yet.");
+  aimedAt = undefined;
   if (byId("sign-in").hidden) reveal("empty");
   document.title = "replayaudit";
   poll();

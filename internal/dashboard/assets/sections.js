@@ -178,7 +178,8 @@ export function hosts(answer, search) {
     if (host.lone_suspect && !host.suspected.length) return h("span.warn", "⚠ Lone suspect");
     if (host.suspected.length && !host.repaired) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
     if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
-    return host.silent ? h("span.warn", "○ Silent") : h("span.good", host.repaired ? "✔ Repaired" : "✔ No complaint");
+    if (host.repaired) return [h("span.good", "✔ Repaired"), host.silent && h("span.quiet", ", and not reporting")];
+    return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
   };
   return [
     h("div.scroll", h("table",
