@@ -1,40 +1,96 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"os"
+	"errors"
+	"fmt"
 	"path/filepath"
-	"strings"
+	"slices"
+	"text/tabwriter"
 
-	"google.golang.org/protobuf/encoding/protojson"
+	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/exports"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// exportsMark ends the name of the file that marks a model which was exported in doubt. See the library's doubtful_exports.py.
-const exportsMark = "IN-DOUBT.txt"
+func init() {
+	cmd := &cobra.Command{
+		Use:   "exports RUN",
+		Short: "List the models that a run's script has saved, and mark just those that are in doubt",
+		Long: `List the models that a run's script has saved apart from its checkpoints, newest first.
+One that is in doubt gets a file IN-DOUBT.txt in it or beside it, and any other loses that file.
+The job, 'supervise', 'look-back' and 'verify' do the same whenever they begin or end a doubt.
 
-// unmarkExports removes the marks of the exports whose doubt has ended. Any failure leaves a mark where it is.
-func (q *query) unmarkExports(ctx context.Context, run, folder string) {
-	listing := filepath.Join(folder, "exports", "in-doubt")
-	entries, _ := os.ReadDir(listing)
-	for _, entry := range entries {
-		var listed struct {
-			Mark    string
-			Lineage json.RawMessage
+Exit codes:
+  0  none is in doubt
+  1  one is, or its mark cannot be set right`,
+		Example: "  replayaudit exports /shared/my-run",
+		Args:    oneRun,
+	}
+	only := cmd.Flags().String("only", "", "the name of one entry of the folder's list")
+	cobra.CheckErr(cmd.Flags().MarkHidden("only")) // The library gives it.
+	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
+		folder, err := q.visibleFolder(ctx, args[0])
+		if err != nil {
+			return err
 		}
-		path, lineage := filepath.Join(listing, entry.Name()), &pb.Lineage{}
-		data, _ := os.ReadFile(path)
-		if json.Unmarshal(data, &listed) != nil || protojson.Unmarshal(listed.Lineage, lineage) != nil || !strings.HasSuffix(listed.Mark, exportsMark) {
-			continue
+		all, err := q.settleExports(ctx, args[0], folder, *only)
+		if q.json {
+			_ = json.NewEncoder(q.out).Encode(map[string]any{"exports": append([]exports.Export{}, all...)})
+		} else if len(all) > 0 {
+			table := tabwriter.NewWriter(q.out, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "ATTEMPT\tSTEP\tPATH\tDOUBT")
+			for _, e := range all {
+				fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", e.Attempt, e.Step, e.Path, cmp.Or(e.Doubt, "none"))
+			}
+			table.Flush()
+		} else if err == nil {
+			fmt.Fprintln(q.out, "No export is known.")
 		}
-		answer, _ := askUpToDate(q, apiconnect.AuditClient.Vet)(ctx, &api.VetRequest{Run: run, Lineage: lineage})
-		now, _ := os.ReadFile(path) // The job may have exported again meanwhile.
-		if s := answer.GetState(); s != nil && s.Doubt == "" && !s.Disputed && string(now) == string(data) {
-			_, _ = os.Remove(listed.Mark), os.Remove(path)
+		if exit := (exitError{}); err != nil && !errors.As(err, &exit) {
+			err = exitError{exitFinding, err}
 		}
+		return cmp.Or(err, findingIf(slices.ContainsFunc(all, func(e exports.Export) bool { return e.Doubt != "" })))
+	})
+}
+
+// visibleFolder returns the absolute path of a run's folder, which this machine must see.
+func (q *query) visibleFolder(ctx context.Context, run string) (folder string, err error) {
+	if folder = q.folder; folder == "" {
+		if folder, err = q.folderOf(ctx, run); err != nil {
+			return "", err
+		}
+	}
+	if identity.Look(folder).Run == "" {
+		return "", exitError{exitFinding, fmt.Errorf("this machine cannot see the run's folder, %s", folder)}
+	}
+	return filepath.Abs(folder)
+}
+
+func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]exports.Export, error) {
+	return exports.Settle(folder, only, func(l *pb.Lineage) (string, error) {
+		noted, err := client.NotedDoubts(folder, run)
+		if err != nil {
+			return "", err
+		}
+		answer, err := askUpToDate(q, apiconnect.AuditClient.Vet)(ctx, &api.VetRequest{Run: run, Lineage: l, Noted: noted})
+		if err == nil && answer.State == nil {
+			err = exitError{exitUnknownRun, fmt.Errorf("the service does not know the run %q", run)}
+		}
+		return cmp.Or(answer.GetState().GetProblem(), answer.GetState().GetDoubt()), err
+	})
+}
+
+// markExports follows whatever may have begun or ended a doubt.
+func (q *query) markExports(ctx context.Context, run, folder string) {
+	if _, err := q.settleExports(ctx, run, folder, ""); err != nil && ctx.Err() == nil {
+		fmt.Fprintf(q.err, "The marks of the run's exports may be out of date: %v. See 'replayaudit exports %s'.\n", err, folder)
 	}
 }

@@ -3,11 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -135,6 +138,40 @@ func TestALookBackUnmarksOnlyTheExportsThatItClears(t *testing.T) {
 			t.Error(name, err)
 		}
 	}
+}
+
+func TestTheMarksOfExportsFollowTheirDoubtAndTheirNames(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "erred-25")
+	folder, out := r.job("run").Membership.Folder, t.TempDir()
+	listing := filepath.Join(folder, "exports", "in-doubt")
+	fixture.Must(t, os.MkdirAll(listing, 0o777))
+	for mark, step := range map[string]int{"a.IN-DOUBT.txt": 20, "b/IN-DOUBT.txt": 20, "c.IN-DOUBT.txt": 30} {
+		file := filepath.Join(out, strings.NewReplacer(".IN-DOUBT.txt", "", "IN-DOUBT.txt", "w").Replace(mark))
+		written := time.Unix(int64(mark[0]), 0)
+		entry := fmt.Appendf(nil, `{"mark": %q, "lineage": {"attempt": 1, "step": %d, "grade": "screened"}, "file": "w", "size": 1, "written_ns": %d}`,
+			filepath.Join(out, mark), step, written.UnixNano())
+		fixture.Must(t, errors.Join(os.MkdirAll(filepath.Dir(file), 0o777), os.WriteFile(file, []byte("w"), 0o666),
+			os.Chtimes(file, written, written), os.WriteFile(filepath.Join(listing, mark[:1]), entry, 0o666)))
+	}
+	expectMarks := func(want ...string) {
+		t.Helper()
+		beside, _ := fs.Glob(os.DirFS(out), "*IN-DOUBT.txt")
+		within, _ := fs.Glob(os.DirFS(out), "*/IN-DOUBT.txt")
+		if got := append(beside, within...); !slices.Equal(got, want) {
+			t.Fatalf("the marks are %q, and should be %q", got, want)
+		}
+	}
+	expect(t, "exports run"+r.service, 0)
+	expectMarks()
+	r.name(2)
+	expect(t, "exports run"+r.service, exitFinding, "in doubt")
+	expectMarks("a.IN-DOUBT.txt", "c.IN-DOUBT.txt", "b/IN-DOUBT.txt")
+	for _, name := range []string{"a", "b", "c"} {
+		fixture.Must(t, os.Rename(filepath.Join(out, name), filepath.Join(out, name+"2")))
+	}
+	expect(t, r.lookBack("s0,s1"), exitErred)
+	expectMarks("c2.IN-DOUBT.txt")
 }
 
 func TestACheckpointListsTheClearancesThatAnswerItsFoldersNotes(t *testing.T) {

@@ -25,6 +25,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	if err != nil {
 		return nil, err
 	}
+	defer v.q.markExports(ctx, v.run, run.Folder)
 	v.since, v.matchedWithout = run.ProvedBefore(target), new([]string)
 	proved, err := v.try(ctx, target)
 	if err == nil {

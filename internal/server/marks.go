@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,9 @@ func (s *server) Vet(ctx context.Context, request *api.VetRequest) (*api.VetResp
 			return nil, invalid(err)
 		}
 	}
+	if len(request.Noted) > api.MaxUnusable {
+		return nil, invalid(fmt.Errorf("a request may have at most %d notes", api.MaxUnusable))
+	}
 	var r *run
 	var stale bool
 	var err error
@@ -42,6 +46,9 @@ func (s *server) Vet(ctx context.Context, request *api.VetRequest) (*api.VetResp
 		r.entries.RLock()
 		defer r.entries.RUnlock()
 		mark := r.judge.MarksOn([]*pb.Lineage{l})[0]
+		if mark.Explain() == "" && l.Grade != pb.Grade_clean && len(request.Noted) > 0 {
+			mark.Doubted = r.judge.NotesReach(asNotes(request.Noted), l)
+		}
 		response.State = &api.CheckpointStatus{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade, Doubt: mark.Explain()}
 		if mark.Disputed {
 			response.State.Disputed, response.State.Problem, response.State.Doubt = true, mark.Explain(), ""

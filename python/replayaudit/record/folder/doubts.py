@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,9 @@ log = logging.getLogger("replayaudit")
 
 
 class Doubts(Identity):
+    #: Is called after this process has noted that steps are doubtful or withdrawn.
+    on_doubt: Callable[[], None] | None = None
+
     def note_withdrawn(
         self, after: Point, last_attempt: int, dissent: Point | None = None, chip: bytes = b""
     ) -> str:
@@ -41,6 +44,8 @@ class Doubts(Identity):
         name = f"{after.attempt}-{after.step}-{last_attempt}{_of(chip)}"
         name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else self._again(last_attempt)
         self._withdraw(name)
+        if self.on_doubt:
+            self.on_doubt()
         return name
 
     def note_open_sample(self, after: Point, sample: Work) -> None:
@@ -89,6 +94,8 @@ class Doubts(Identity):
             write_file(folder / name, b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are doubtful: %s", error)
+        if self.on_doubt:
+            self.on_doubt()
 
     def is_doubtful(self, point: tuple[int, int], vetted: int = 0, cleared: Cleared = ()) -> bool:
         return self._is_noted("doubtful", point, vetted, cleared)

@@ -13,7 +13,7 @@ import shutil
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +27,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.checkpoint import ownership
+from replayaudit.torch.checkpoint.doubtful_exports import DoubtfulExports
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
 
@@ -46,11 +47,8 @@ _ALL_NOTED, _NOTE_LOST = "all-noted", "note-lost"
 class Exports:
     """Notes one job's lineage. It outlasts the audit, and keeps no model alive."""
 
-    def __init__(
-        self, world: World | None = None, mark: Callable[[Path], None] = lambda _: None
-    ) -> None:
-        """`mark` is given each export. See doubtful_exports.py."""
-        self._world, self._mark = world, mark
+    def __init__(self, world: World | None = None, marks: DoubtfulExports | None = None) -> None:
+        self._world, self._marks = world, marks
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
         self.is_paused = False
@@ -79,6 +77,13 @@ class Exports:
                         self._write(notes, lineage, digests)
                     except OSError:  # Emptying it takes no space.
                         os.truncate(notes / checkpoint.MANIFEST, 0)
+        if self._marks:
+            self._marks.taint({lineage.step for lineage, _ in self._unverified.values()})
+
+    def review_marks(self) -> None:
+        """Is called as the job stops, which may be for a chip that another run has named."""
+        if self._marks and self._world and not self._world.rank:
+            self._marks.review()
 
     def end_update(self, step: int) -> None:
         """The next may have begun."""
@@ -170,8 +175,7 @@ class Exports:
         with self._marking_failure(path):
             if path.is_file():
                 self._note_file(path)
-                with _logging_failure(path):
-                    self._mark(path)
+                self._mark(path, path)
             self._forget_unfinished(path)
 
     @property
@@ -217,8 +221,12 @@ class Exports:
                 kept.mkdir(parents=True, exist_ok=True)
                 write_file(kept / checkpoint.MANIFEST, (notes / checkpoint.MANIFEST).read_bytes())
         self._note_in(notes, sorted(digests))
-        with _logging_failure(path):
-            self._mark(path)
+        self._mark(path, min(now))
+
+    def _mark(self, export: Path, file: Path) -> None:
+        with _logging_failure(export):
+            if self._marks:
+                self._marks.add(export, file, self._lineage())
 
     def _note_file(self, path: Path) -> str:
         """Notes it in the run's folder, and returns its digest."""
@@ -236,12 +244,18 @@ class Exports:
     def _forget_unfinished(self, path: Path) -> None:
         shutil.rmtree(self._unfinished(path).parent, ignore_errors=True)
 
-    def _note_in(self, notes: Path, digests: list[str]) -> None:
+    def _lineage(self) -> Lineage:
+        """That of the weights as they are now."""
         assert self._world
         lineage = copy.deepcopy(self._world.lineage)
         lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
         if self._open is not None:
             lineage.step, lineage.grade = self._open_step, min(lineage.grade, self._open)
+        return lineage
+
+    def _note_in(self, notes: Path, digests: list[str]) -> None:
+        lineage = self._lineage()
+        if self._open is not None:
             self._unverified[notes] = lineage, digests
         self._write(notes, lineage, digests)
 

@@ -1,0 +1,181 @@
+// Package exports keeps a mark beside each model that a script has exported, for just as long as its steps are in doubt.
+// The library's doubtful_exports.py lists them in the run's folder.
+package exports
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// markName is the name of a folder's mark, and ends that of a file's.
+	markName = "IN-DOUBT.txt"
+	// keepMissing is how long an entry outlasts its export, which the job may be about to list under a new name.
+	keepMissing = time.Hour
+	mostRounds  = 8
+)
+
+// Export is a file or a folder of weights, and how it stands.
+type Export struct {
+	Path    string `json:"path"`
+	Attempt uint32 `json:"attempt"`
+	Step    uint32 `json:"step"`
+	// Doubt is why it is marked, or "".
+	Doubt string `json:"doubt"`
+}
+
+// entry knows an export by the size and time of one file of its weights, which a renaming keeps. An old one has no File.
+type entry struct {
+	Mark      string
+	Lineage   json.RawMessage
+	File      string
+	Size      int64
+	WrittenNs int64 `json:"written_ns"`
+}
+
+// Settle makes the marks of a run's exports match their doubts: all, or those of the entry with one name. doubtOf returns ""
+// for a state in no doubt. An export whose state cannot be told keeps what it has, and gives an error.
+func Settle(folder, only string, doubtOf func(*pb.Lineage) (string, error)) (all []Export, err error) {
+	listing := filepath.Join(folder, "exports", "in-doubt")
+	names := []string{only}
+	if only == "" {
+		if names, err = fs.Glob(os.DirFS(listing), "*"); len(names) == 0 { // Glob hides errors.
+			if _, err = os.ReadDir(listing); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		}
+	}
+	var unanswered error
+	for _, name := range names {
+		export, failure := settle(folder, filepath.Join(listing, name), func(l *pb.Lineage) (doubt string, _ error) {
+			if l.Grade == pb.Grade_tainted {
+				return "they are tainted", nil
+			} else if unanswered == nil { // One wait for a silent service is enough.
+				doubt, unanswered = doubtOf(l)
+			}
+			return doubt, unanswered
+		})
+		if err = cmp.Or(err, failure); export != nil {
+			all = append(all, *export)
+		}
+	}
+	slices.SortFunc(all, func(a, b Export) int {
+		return cmp.Or(cmp.Compare(b.Attempt, a.Attempt), cmp.Compare(b.Step, a.Step), cmp.Compare(a.Path, b.Path))
+	})
+	return all, err
+}
+
+// settle looks again after each change, since the doubt or the export may have changed meanwhile. So of several
+// processes, the last to touch a mark leaves it right.
+func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*Export, error) {
+	for range mostRounds {
+		e, lineage := entry{}, &pb.Lineage{}
+		data, err := os.ReadFile(listed)
+		if errors.Is(err, fs.ErrNotExist) || strings.HasSuffix(listed, ".tmp") {
+			return nil, nil
+		}
+		err = cmp.Or(err, json.Unmarshal(data, &e))
+		if err = cmp.Or(err, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(e.Lineage, lineage)); err != nil {
+			return nil, fmt.Errorf("%s cannot be read, so its export may lack a mark: %w", listed, err)
+		}
+		if !strings.HasSuffix(e.Mark, markName) {
+			return nil, nil
+		}
+		path, isSame := e.find()
+		if path == "" {
+			e.forget(listed)
+			return nil, nil
+		}
+		doubt, err := doubtOf(lineage)
+		if err != nil {
+			return nil, err
+		}
+		if now, _ := os.ReadFile(listed); string(now) != string(data) {
+			continue
+		}
+		mark, export := e.markOf(path), &Export{path, lineage.Attempt, lineage.Step, doubt}
+		if isMissing(e.path()) && mark != e.Mark {
+			defer os.Remove(e.Mark)
+		}
+		text := fmt.Sprintf("These weights, of step %d, may be wrong: %s.\nSee: replayaudit exports %s\n", lineage.Step, doubt, folder)
+		switch had, _ := os.ReadFile(mark); {
+		case doubt != "" && string(had) != text:
+			err = os.WriteFile(mark, []byte(text), 0o666)
+		case doubt == "" && isSame && !isMissing(mark):
+			if err = os.Remove(mark); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		case doubt == "" && !isSame:
+			return nil, nil // Something else has been saved there, and any mark may be about that.
+		default:
+			return export, nil
+		}
+		if err != nil {
+			return export, err
+		}
+	}
+	return nil, fmt.Errorf("the export of %s keeps changing; try again", listed)
+}
+
+func (e entry) isFolder() bool { return filepath.Base(e.Mark) == markName }
+
+func (e entry) path() string {
+	return strings.TrimSuffix(strings.TrimSuffix(e.Mark, "."+markName), "/"+markName)
+}
+
+func (e entry) markOf(path string) string {
+	if e.isFolder() {
+		return filepath.Join(path, markName)
+	}
+	return path + "." + markName
+}
+
+// find returns where the export is: at its listed place, or else under another name beside that. Failing that, whatever
+// lies at its place may be it, touched. With nothing there it returns "".
+func (e entry) find() (path string, isSame bool) {
+	if path = e.path(); e.File == "" || e.isAt(path) {
+		return path, true
+	}
+	beside, _ := os.ReadDir(filepath.Dir(path))
+	for _, each := range beside {
+		if other := filepath.Join(filepath.Dir(path), each.Name()); each.Type()&fs.ModeSymlink == 0 && e.isAt(other) {
+			return other, true
+		}
+	}
+	if isMissing(path) {
+		return "", false
+	}
+	return path, false
+}
+
+func (e entry) isAt(path string) bool {
+	if e.isFolder() {
+		path = filepath.Join(path, e.File)
+	}
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs
+}
+
+// forget drops the entry and the mark of an export that was deleted. Storage that this machine lacks has no such folder.
+func (e entry) forget(listed string) {
+	if info, err := os.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(filepath.Dir(e.path())) {
+		_, _ = os.Remove(e.Mark), os.Remove(listed)
+	}
+}
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}

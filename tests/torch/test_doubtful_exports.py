@@ -1,0 +1,90 @@
+"""An export bears a mark for just as long as its steps are in doubt."""
+
+import os
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.record.folder import RunFolder
+from replayaudit.torch.checkpoint import asking, doubtful_exports
+from replayaudit.torch.checkpoint.exports import Exports
+from tests.support.framework_jobs import Job, fault
+from tests.torch.test_bare_files import SCRIPT
+
+
+def marks_in(folder):
+    return {str(each.relative_to(folder)) for each in folder.rglob("*IN-DOUBT.txt")}
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    """It has no service, and has taken step 1."""
+    monkeypatch.setattr(asking, "run", lambda *_, **__: None)
+    monkeypatch.setattr(doubtful_exports, "_jobs", {})
+    for name in "rename", "replace":
+        monkeypatch.setattr(os, name, doubtful_exports._following(getattr(os, name)))
+    monkeypatch.setattr(doubtful_exports, "_follow_renamings", lambda: None)
+    monkeypatch.chdir(tmp_path)
+    lineage = Lineage(attempt=1, step=1, grade=Grade.screened)
+    world = SimpleNamespace(rank=0, key=b"k", lineage=lineage, folder=RunFolder(tmp_path / "run"))
+    marks = doubtful_exports.DoubtfulExports(world, SimpleNamespace(accept_doubtful=False))
+    exports = Exports(world, marks)
+
+    def save(name):
+        (path := tmp_path / name).parent.mkdir(exist_ok=True)
+        with exports.noting(path.parent) if path.suffix else exports.noting_file(path):
+            path.write_text(name)
+
+    return SimpleNamespace(save=save, exports=exports, folder=world.folder, lineage=lineage)
+
+
+@pytest.mark.parametrize("doubt_is_first", [True, False])
+def test_a_mark_reaches_an_export_under_its_new_name(job, tmp_path, doubt_is_first):
+    if doubt_is_first:
+        job.folder.note_doubtful(1, 1)
+    for name in "file", "model/model.safetensors", "outer/inner", "far", "stays":
+        job.save(name)
+    os.mkdir("elsewhere")
+    os.rename("file", "renamed"), os.replace(b"renamed", tmp_path / "twice")
+    (tmp_path / "model").rename("final")
+    shutil.move("outer", "elsewhere"), shutil.move("far", "elsewhere")
+    with pytest.raises(FileNotFoundError):
+        os.rename("stays", "missing/stays")
+    with pytest.raises(IsADirectoryError):
+        os.rename("stays", "final")
+    if not doubt_is_first:
+        assert not marks_in(tmp_path)
+        job.folder.note_doubtful(1, 1)
+    names = "twice.", "final/", "elsewhere/outer/inner.", "elsewhere/far.", "stays."
+    assert marks_in(tmp_path) == {f"{each}IN-DOUBT.txt" for each in names}
+
+
+def test_a_sound_export_that_replaces_a_doubtful_one_has_no_mark(job, tmp_path):
+    job.save("w")
+    job.folder.note_doubtful(1, 1)
+    job.lineage.attempt = 2
+    job.save("draft"), os.replace("draft", "w")
+    job.folder.note_doubtful(1, 1)
+    assert not marks_in(tmp_path)
+
+
+def test_a_wrong_update_marks_just_what_was_saved_of_it(job, tmp_path):
+    job.save("before")
+    job.exports.begin_update(2, Grade.screened)
+    job.save("draft"), os.rename("draft", "within")
+    job.exports.doubt_update()
+    assert marks_in(tmp_path) == {"within.IN-DOUBT.txt"}
+
+
+def test_a_naming_marks_an_earlier_export_and_a_proof_unmarks_it(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(SCRIPT.replace("every=2", "every=1"))
+    job, out = Job(tmp_path, service, script, ranks=3), tmp_path / "a"
+    job.env["TURN_1"] = "torch.distributed.get_rank() or save_file(model.state_dict(), out + '/w')"
+    assert "StoppedError" in job.train(out, faults=[fault(2, "h1", bits=[22])])[0].error
+    assert marks_in(out) == {"w.IN-DOUBT.txt"}
+    assert service.command("exports", out).returncode == 1
+    order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-1-step-1")}
+    assert job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
+    assert service.command("exports", out).returncode == 0 and not marks_in(out)
