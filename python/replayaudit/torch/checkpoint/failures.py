@@ -4,8 +4,12 @@ Nobody is named for it. Only its writer had the bytes of a file, so no other hos
 work, and the fault may lie with the host's memory, the storage or the script.
 """
 
+import errno
 import json
-from collections.abc import Iterable
+import logging
+import time
+from collections.abc import Callable, Iterable
+from typing import TypeVar
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Lineage, Work
@@ -16,6 +20,25 @@ from replayaudit.replay.witnesses import WitnessPool
 #: The job stops once the checkpoints of this many steps in a row have failed. Without a suspect it
 #: is more patient, since a full disk may be cleared, and a stop loses all the work that is unsaved.
 MAX_FAILED, MAX_FAILED_WITH_SUSPECT = 5, 2
+#: After an I/O error a rank pauses for each of these times in turn, and tries again.
+PAUSES_S = 0.02, 0.2
+NO_ROOM = errno.ENOSPC, errno.EDQUOT
+
+T = TypeVar("T")
+log = logging.getLogger("replayaudit")
+
+
+def persistently(work: Callable[[], T]) -> T:
+    """For one rank's own work on a save's files. Among thousands of ranks some I/O always fails."""
+    for pause_s in PAUSES_S:
+        try:
+            return work()
+        except OSError as error:
+            if error.errno in NO_ROOM:
+                raise
+            log.info("trying a checkpoint's file again: %s", error)
+            time.sleep(pause_s)
+    return work()
 
 
 class Failures:
@@ -29,11 +52,14 @@ class Failures:
     def note_good(self, step: int) -> None:
         self._steps, self._suspects, self._good_step = set(), set(), step
 
-    def note(self, lineage: Lineage, suspects: list[int], file: str) -> None:
-        """Counts a failed checkpoint, and tells the service which ranks may have spoilt it."""
+    def note(self, lineage: Lineage, suspects: list[int], file: str, counts: bool = True) -> None:
+        """Counts a failed checkpoint, and tells the service which ranks may have spoilt it.
+
+        One that was written only to make up for another is not one that `counts`.
+        """
         world, chips = self._world, [self._world.roster.chips[rank] for rank in suspects]
         if lineage.step != self._good_step:  # A framework may save one step under two names.
-            self._steps.add(lineage.step)
+            self._steps.update([lineage.step] * counts)
             self._suspects.update(chip.name for chip in chips)
         if chips:
             work = world.work(Work.shard, digest(lineage.state, file), suspects[0])

@@ -29,6 +29,7 @@ from torch.distributed.checkpoint.metadata import (
 from replayaudit.group.patterns import from_block
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.checkpoint import DamageError
+from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.shards import Record, file_name
 from replayaudit.torch.internals import StorageInfo
 
@@ -107,12 +108,17 @@ def write(folder: Path, slots: Slots, channel: SideChannel, mine: bytes) -> None
 
     A file system lets the writers of one file in by turns, so one rank writes for each block.
     """
-    if block := b"".join(from_block(channel, slots.fill(channel.rank, mine))):
+    block = b"".join(from_block(channel, slots.fill(channel.rank, mine)))
+
+    def write_block() -> None:
         with open(folder / NAME, "r+b") as file:
             file.seek(slots.start(channel.rank))
             file.write(block)
             file.flush()
             os.fsync(file.fileno())
+
+    if block:
+        persistently(write_block)
 
 
 def check(folder: Path, slots: Slots, rank: int, length: int, digest: str) -> bytes:

@@ -6,7 +6,6 @@ digest. At a restart each rank hashes its own file, and together they check that
 """
 
 import contextlib
-import errno
 import io
 import json
 import logging
@@ -28,7 +27,8 @@ from replayaudit.group.world import World
 from replayaudit.job import PRIME
 from replayaudit.record import checkpoint
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards
+from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards, staging
+from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
@@ -44,6 +44,8 @@ MAX_WRONG_FILES = 8
 
 #: What reading a wrong file, or one of another job, can raise.
 _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
+#: What a lack of memory can raise.
+_SHORT = RuntimeError, MemoryError
 _MOST_GPUS = 128
 
 log = logging.getLogger("replayaudit")
@@ -61,34 +63,70 @@ class Written(NamedTuple):
     damaged: list[int] = []  # noqa: RUF012
 
 
-def save(
+class Snapshot(NamedTuple):
+    """This rank's share of a checkpoint."""
+
+    plan: copies.Plan
+    #: What it writes. They are the job's own tensors, unless it `is_staged`.
+    tensors: list[tuple[Record, Tensor]]
+    #: Whether its `small_state` survived pickling.
+    faithful: bool
+    device: torch.device
+    #: Whether all ranks have copied their shares, so that training may go on.
+    is_staged: bool
+
+    def on_host(self) -> Iterator[tuple[Record, Tensor]]:
+        for record, tensor in self.tensors:
+            yield record, tensor if self.is_staged else staging.copy_out(tensor)
+
+    def fingerprint_of(self, record: Record, values: Tensor) -> Fingerprint:
+        """That of a file's values, as the device that `record` was verified on takes it."""
+        device = values.device if record.on_cpu else self.device
+        if self.is_staged:  # Training has the device's memory and streams.
+            return staging.fingerprint_on(device, values)
+        return fingerprint(values.to(device))
+
+
+def snapshot(
     world: World,
     state: State,
     state_fingerprints: list[Fingerprint],
     small_state: SmallState,
-    path: Path,
-    rescue: bool,
     suspects: Collection[int] = (),
-) -> Written:
-    """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
+    memory: staging.Staging | None = None,
+) -> Snapshot:
+    """Shares out the writing, and copies the shares into `memory` if they fit. All ranks call it.
 
     `state_fingerprints` are those of `state.tensors()` that the ranks voted on, and `small_state`
-    is `state.small_state()` as of then. If the files do not hold that state, or cannot be
-    written, the checkpoint is tainted. The ranks in `suspects` write only what no other holds.
+    is `state.small_state()` as of then. The ranks in `suspects` write only what no other holds.
     """
-    plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
-    manifest, errors = _write(world, path, plan, tensors, faithful)
-    files = _read_back(world, state.device, path, plan, manifest)
+    plan, live, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
+    records, tensors = zip(*live, strict=True)
+    if memory and not world.tally.take(short=not memory.reserve(tensors))["short"]:
+        staged = list(zip(records, memory.copy(tensors), strict=True))
+        return Snapshot(plan, staged, faithful, state.device, is_staged=True)
+    if memory:
+        memory.release()
+    return Snapshot(plan, live, faithful, state.device, is_staged=False)
+
+
+def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
+    """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
+
+    If the files do not hold the state that was voted on, or cannot be written, it is tainted.
+    """
+    manifest, errors = _write(world, path, share)
+    files = _read_back(world, share, path, manifest)
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     if all(file.matches for file in files):
         return Written(True)
-    fault = "full" * any(each.errno in (errno.ENOSPC, errno.EDQUOT) for each in errors)
+    fault = "full" * any(each.errno in failures.NO_ROOM for each in errors)
     doubted = any(each.name == shards.file_name(world.rank) and not each.matches for each in files)
-    if not errors and (doubted or not faithful):
-        fault = _own_fault(path, world.rank, state.device, faithful)
+    if not errors and (doubted or not share.faithful):
+        fault = _own_fault(path, world.rank, share)
     full, miscopied, damaged = (
         failures.gather(world, [world.rank] if fault == each else [])
         for each in ("full", "miscopied", "damaged")
@@ -96,21 +134,22 @@ def save(
     return Written(False, bool(full), miscopied, damaged)
 
 
-def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> str:
+def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
     """A writer reads its own file, so that it does not answer for a faulty reader.
 
     The file ends with a hash of the bytes as they were in memory. If that fits, the storage is not
-    what made them wrong. A file that is there and cannot be read shows nothing.
+    what made them wrong. A file that is there and cannot be read shows nothing, nor does a lack of
+    memory to read it into.
     """
     fault = "damaged"
     try:
         with open(path / shards.file_name(rank), "rb") as file:
             shards.check(path / shards.file_name(rank))
             fault = "miscopied"
-            if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
+            if share.faithful and _holds_verified_state(file, shards.read_index(file), share):
                 return ""
-    except _UNREADABLE as error:
-        if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
+    except (*_UNREADABLE, *_SHORT) as error:
+        if isinstance(error, (OSError, *_SHORT)) and not isinstance(error, FileNotFoundError):
             log.warning("cannot read %s: %s", path, error)
             return ""
     return fault
@@ -255,28 +294,31 @@ def _unpack(blob: bytes, device: torch.device) -> Any:
     return formats.load(io.BytesIO(blob), map_location=here)
 
 
-def _write(
-    world: World,
-    path: Path,
-    plan: copies.Plan,
-    tensors: list[tuple[Record, Tensor]],
-    faithful: bool,
-) -> tuple[bytes, list[OSError]]:
+def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSError]]:
     """Writes this rank's files. Returns the manifest, and the errors met. All ranks call it.
 
     A failure raises nothing, since reading back will show it.
     """
     rank, entries, digest, size_bytes = world.rank, b"", "", 0
     errors: list[OSError] = []
-    with _warn_if_unwritable(path, errors):
+
+    def write_shard() -> tuple[bytes, str, int]:
         path.mkdir(parents=True, exist_ok=True)
-        describe = partial(metadata.entries, rank, plan.shared)
-        entries, digest, size_bytes = shards.write(path / shards.file_name(rank), tensors, describe)
+        describe = partial(metadata.entries, rank, share.plan.shared)
+        return shards.write(path / shards.file_name(rank), share.on_host(), describe)
+
+    def seal() -> None:
+        (path / checkpoint.DAMAGED).unlink(missing_ok=True)
+        write_file(path / checkpoint.MANIFEST, manifest)
+        sync_folder(path.parent)
+
+    with _warn_if_unwritable(path, errors):
+        entries, digest, size_bytes = persistently(write_shard)
 
     slot_bytes = metadata.slot_bytes(entries)
     first_bytes, other_bytes = (0, slot_bytes) if rank else (slot_bytes, 0)
     sums = world.tally.take(
-        digests=draw(rank, digest) * faithful, size=size_bytes, first=first_bytes
+        digests=draw(rank, digest) * share.faithful, size=size_bytes, first=first_bytes
     )
     other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
     slots = Slots(world.group.size, sums["first"], other_bytes)
@@ -287,14 +329,12 @@ def _write(
     )
     if rank == 0:
         with _warn_if_unwritable(path, errors):
-            metadata.create(path, slots)
+            persistently(partial(metadata.create, path, slots))
     world.side_channel.barrier()
     with _warn_if_unwritable(path, errors):
         metadata.write(path, slots, world.side_channel, entries)
         if rank == 0:
-            (path / checkpoint.DAMAGED).unlink(missing_ok=True)
-            write_file(path / checkpoint.MANIFEST, manifest)
-            sync_folder(path.parent)
+            persistently(seal)
     world.side_channel.barrier()
     return manifest, errors
 
@@ -308,24 +348,29 @@ def _warn_if_unwritable(path: Path, errors: list[OSError]) -> Iterator[None]:
         errors.append(error)
 
 
-def _read_back(
-    world: World, device: torch.device, path: Path, plan: copies.Plan, manifest: bytes
-) -> list[File]:
+def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> list[File]:
     """Each rank checks what a rank on another host wrote. Returns the files to report.
 
     For a small checkpoint those are all files, so that the service can recheck them later. For a
     large one they are the manifest, which covers the others, and a few of any that are wrong.
     """
     facts, writer = json.loads(manifest), world.roster.audited_by(world.rank, 0)
-    shard, wrong = File(name=shards.file_name(writer)), []
-    with contextlib.suppress(*_UNREADABLE), open(path / shard.name, "rb") as file:
-        shard.digest, shard.size_bytes = shards.check(path / shard.name)
-        index = shards.read_index(file)
-        shard.matches = _holds_verified_state(file, index.records, device)
-        wrong = [File(name=metadata.NAME)]
+    shard, wrong = File(name=shards.file_name(writer)), list[File]()
+
+    def compare() -> None:
+        with open(path / shard.name, "rb") as file:
+            shard.digest, shard.size_bytes = shards.check(path / shard.name)
+            index = shards.read_index(file)
+            shard.matches = _holds_verified_state(file, index, share)
+        wrong[:] = [File(name=metadata.NAME)]
         found = metadata.check(path, _slots(facts), writer, *index.entries)
-        if found == metadata.entries(writer, plan.shared, index.records):
-            wrong = []
+        if found == metadata.entries(writer, share.plan.shared, index.records):
+            wrong.clear()
+
+    try:
+        persistently(compare)
+    except (*_UNREADABLE, *_SHORT) as error:
+        log.warning("cannot read back %s: %s", path / shard.name, error)
 
     complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
     small = facts["ranks"] <= checkpoint.MAX_SHARDS
@@ -344,11 +389,12 @@ def _read_back(
     return list(Checkpoint.FromString(listed).files)
 
 
-def _holds_verified_state(file: Any, records: list[Record], device: torch.device) -> bool:
+def _holds_verified_state(file: Any, index: shards.Index, share: Snapshot) -> bool:
     def take(record: Record) -> Fingerprint:
         with unwatched():
-            return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
+            return share.fingerprint_of(record, shards.read(file, record))
 
+    records = index.records
     for _ in range(TRIES):
         found = resolved([take(record) for record in records])
         records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
@@ -357,7 +403,7 @@ def _holds_verified_state(file: Any, records: list[Record], device: torch.device
 
 def _hashed(path: Path) -> File:
     try:
-        data = path.read_bytes()
+        data = persistently(path.read_bytes)
     except OSError:
         return File(name=path.name)
     digest = xxhash.xxh3_128_hexdigest(data)

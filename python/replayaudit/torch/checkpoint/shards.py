@@ -4,21 +4,18 @@ It holds the tensors as `torch.distributed.checkpoint` stores them, one `torch.s
 Then come an index of them in JSON, the index's length, and a hash of all that goes before.
 """
 
-import io
 import json
 import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import torch
 import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
-from replayaudit.torch.internals import unwatched
-from replayaudit.torch.kernels.fingerprint import local
-from replayaudit.torch.state.formats import load
+from replayaudit.torch.state.formats import load_part
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 
@@ -49,28 +46,49 @@ def file_name(rank: int) -> str:
 def write(
     path: Path, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
 ) -> tuple[bytes, str, int]:
-    """Writes the file. Returns the result of `entries` for it, its digest, and its size."""
-    digest, records = xxhash.xxh3_128(), []
+    """Writes the file. Returns the result of `entries` for it, its digest, and its size.
+
+    The tensors must come from `staging.copy_out`.
+    """
+    records = []
     with open(path, "wb") as file:
-
-        def append(data: bytes | memoryview) -> int:
-            digest.update(data)
-            return file.write(data)
-
-        for record, tensor in tensors:
-            # A copy, since torch.save would write all of the buffer that a view is part of.
-            with unwatched():
-                values = torch.empty(record.sizes, dtype=tensor.dtype, device="cpu")
-                values.copy_(local(tensor).detach())
-            torch.save(values, saved := io.BytesIO())
-            records.append(record._replace(start=file.tell(), length=append(saved.getbuffer())))
+        sink = _HashingSink(file)
+        for record, values in tensors:
+            start = file.tell()
+            torch.save(values, cast(Any, sink))
+            sink.raise_error()
+            records.append(record._replace(start=start, length=file.tell() - start))
         mine = entries(records)
         index = json.dumps(Index(records, (len(mine), xxhash.xxh3_128_hexdigest(mine)))).encode()
-        append(index + len(index).to_bytes(_LENGTH_BYTES, "little"))
-        append(digest.digest())
+        sink.write(index + len(index).to_bytes(_LENGTH_BYTES, "little"))
+        sink.write(sink.digest.digest())
+        sink.raise_error()
         file.flush()
         os.fsync(file.fileno())
-        return mine, digest.hexdigest(), file.tell()
+        return mine, sink.digest.hexdigest(), file.tell()
+
+
+class _HashingSink:
+    """Hashes what it writes. It holds an error back, since `torch.save` would hide its cause."""
+
+    def __init__(self, file: Any) -> None:
+        self._file, self.digest = file, xxhash.xxh3_128()
+        self._error: OSError | None = None
+
+    def write(self, data: bytes | memoryview) -> None:
+        self.digest.update(data)
+        try:
+            if not self._error:
+                self._file.write(data)
+        except OSError as error:
+            self._error = error
+
+    def flush(self) -> None:
+        """The file is flushed once, at its end."""
+
+    def raise_error(self) -> None:
+        if self._error:
+            raise self._error
 
 
 def check(path: Path) -> tuple[str, int]:
@@ -99,8 +117,7 @@ def read_index(file: Any) -> Index:
 
 def read(file: Any, record: Record) -> Tensor:
     """Loads one tensor. Shared storage is not trusted, so nothing else is unpickled."""
-    file.seek(record.start)
-    tensor = load(io.BytesIO(file.read(record.length)), map_location="cpu")
+    tensor = load_part(file, record.start, record.length)
     described = record.dtype, record.sizes
     if type(tensor) is not Tensor or (str(tensor.dtype), list(tensor.shape)) != described:
         raise DamageError(f"{record.key} is not what its file's index says")

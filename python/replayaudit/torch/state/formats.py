@@ -7,16 +7,16 @@ that a caller names. Tensors are read only when they are used.
 import contextlib
 import io
 import pickle
-import threading
 from collections.abc import Sequence
 from enum import Enum
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import torch
 from torch import Tensor
 
+from replayaudit.torch.internals import unpickling
 from replayaudit.torch.state import arrays
 
 _METADATA_CLASSES = {
@@ -44,30 +44,60 @@ _METADATA_CLASSES = {
         "WriteItemType",
     },
 }
-#: PyTorch has one list of safe globals for the whole process.
-_SAFE_GLOBALS_LOCK = threading.Lock()
 
 
-def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -> Any:
+def load(file: Path | io.IOBase, classes: Sequence[Any] = (), **options: Any) -> Any:
     """`torch.load`, which allows only tensors, plain values and `classes`."""
-    with _SAFE_GLOBALS_LOCK:
-        before = torch.serialization.get_safe_globals()
+
+    def change(before: unpickling.Allowed) -> unpickling.Allowed:
+        listed = before | dict(map(_named, classes))
         # Some frameworks allow NumPy's own constructors as they are imported.
-        allowed = [each for each in (*before, *classes) if not arrays.is_replaced(each)]
-        if getattr not in allowed:
-            allowed.append((_member_of, "builtins.getattr"))
-        if bytes not in allowed:
-            allowed.append((_no_bytes, "builtins.bytes"))
-        _set_safe_globals([*allowed, *arrays.STAND_INS])
+        allowed = {n: each for n, each in listed.items() if not arrays.is_replaced((each, n))}
+        lacking = {"builtins.getattr": _member_of, "builtins.bytes": _no_bytes}
+        return lacking | allowed | dict(map(_named, arrays.STAND_INS))
+
+    with unpickling.allowing(change):
+        return arrays.made_real(torch.load(cast(Any, file), weights_only=True, **options), {})
+
+
+def load_part(file: io.BufferedReader, start: int, length: int) -> Any:
+    """`load` onto the CPU, for one of several things that were saved into one file."""
+    window = _Window(file, start, length)
+    try:
+        return load(window, map_location="cpu")
+    except Exception:
+        if window.error:  # PyTorch takes it for a damaged archive.
+            raise window.error from None
+        raise
+
+
+class _Window(io.RawIOBase):
+    """Part of a file. It is read straight into a tensor, and other threads can run meanwhile."""
+
+    def __init__(self, file: io.BufferedReader, start: int, length: int) -> None:
+        self._file, self._start, self._length, self._at = file, start, length, 0
+        self.error: OSError | None = None
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._at = offset + (0, self._at, self._length)[whence]
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
         try:
-            return arrays.made_real(torch.load(file, weights_only=True, **options), {})
-        finally:
-            _set_safe_globals(before)
+            self._file.seek(self._start + self._at)
+            count = self._file.readinto(memoryview(buffer)[: max(0, self._length - self._at)])
+        except OSError as error:
+            self.error = error
+            raise
+        self._at += count
+        return count
 
 
-def _set_safe_globals(allowed: list[Any]) -> None:
-    torch.serialization.clear_safe_globals()
-    torch.serialization.add_safe_globals(allowed)
+def _named(allowed: Any) -> tuple[str, Any]:
+    """Takes either form that `torch.serialization.add_safe_globals` does."""
+    if isinstance(allowed, tuple):
+        return allowed[1], allowed[0]
+    return f"{allowed.__module__}.{allowed.__qualname__}", allowed
 
 
 def _no_bytes() -> bytes:
