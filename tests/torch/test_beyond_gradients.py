@@ -277,7 +277,9 @@ def changes_its_shard(me, _, steps):
             model.weight.data.copy_(model.weight.data.tanh())
 
 
-@pytest.mark.parametrize(("steps", "doubted"), [([], []), ([3], [3, 4]), (ALL_MATCH, [*ALL_MATCH])])
+@pytest.mark.parametrize(
+    ("steps", "doubted"), [([], []), ([3], [3, 4, 5, 6, 7, 8]), (ALL_MATCH, [*ALL_MATCH])]
+)
 def test_a_change_of_a_shard_after_the_optimizers_step_keeps_the_doubt(tmp_path, steps, doubted):
     found = looked_back(tmp_path, changes_its_shard, steps)
     assert [step for step, each in found.items() if each != "matches"] == doubted

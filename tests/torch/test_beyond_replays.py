@@ -180,7 +180,6 @@ def assert_only_screened(root, ending, *job, **options):
 
 
 def test_an_error_that_both_runs_of_a_sharded_update_share_is_stated_and_never_proved(tmp_path):
-    """No update is replayed, so a match gives back only the grade of a run with no naming."""
     job = "fsdp", "aten::sqrt", False
     ending = run(tmp_path, accumulating_job, *job)
     assert not ending.error and ending.strikes
@@ -189,11 +188,12 @@ def test_an_error_that_both_runs_of_a_sharded_update_share_is_stated_and_never_p
     assert_only_screened(tmp_path, ending, *job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no update is replayed")
 def test_an_error_that_both_runs_of_a_sharded_update_share_is_not_cleared(tmp_path):
     job = "fsdp", "aten::sqrt", False
     run(tmp_path, accumulating_job, *job)
-    assert look_back(tmp_path, *job) != ALL_MATCH
+    found = look_back(tmp_path, *job)
+    assert found[1] == found[2] == "matches"
+    assert all("update in step 3 left another model.0.weight" in found[step] for step in (3, 4))
 
 
 def test_only_a_replayer_with_the_very_same_error_matches_a_wrong_step(tmp_path):

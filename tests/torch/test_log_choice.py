@@ -26,7 +26,8 @@ from tests.torch.small_jobs import DDP, mlp, run
     ],
 )
 def test_the_log_is_on_where_a_step_dwarfs_it(weights, ranks, tokens, on_gpu, objection):
-    sizes = Sizes.of(2 * weights // ranks, 2, 8 * tokens, 4 * weights, 8 * weights * tokens)
+    shard = weights // ranks
+    sizes = Sizes.of(2 * shard, 2, 8 * tokens, 4 * weights, 8 * weights * tokens, 4 * shard)
     found = Forecast.of(sizes, ranks, on_gpu).objection()
     assert objection in found and bool(found) == bool(objection)
 

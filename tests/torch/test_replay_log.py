@@ -208,7 +208,7 @@ def job_whose_disk_hangs(me):
 
 def test_a_disk_that_hangs_costs_a_gap_and_no_other_step(tmp_path):
     ending = run(tmp_path, job_whose_disk_hangs)
-    assert (ending.error, len(ending.states), ending.recommended) == ("", 10, 8)
+    assert (ending.error, len(ending.states), ending.recommended) == ("", 10, 10)
     assert "gaps" in state_of(ending)["reason"]
     found = findings(replay(tmp_path, "ddp", 10, rank=0, stretches=[(1, 0, 10)]))
     assert [step for step, each in found.items() if each != "matches"] == [6, 7, 8]

@@ -11,6 +11,7 @@ from torch import nn
 
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
+from replayaudit.torch.history.log_files import RankLog
 from tests.support import like_nccl
 from tests.torch.logged_jobs import findings, replay, spoil
 from tests.torch.small_jobs import DDP, NOW, run
@@ -129,7 +130,9 @@ def test_a_team_with_a_faulty_partner_matches_no_step(faulty):
 
 def test_a_team_gives_no_step_after_a_cut_in_a_partners_log(faulty):
     [path] = faulty.glob("run/replay-log/rank-0/*")
-    os.truncate(path, path.stat().st_size - 1)
+    key, launch = (faulty / "run/key").read_bytes(), path.name.rpartition("-")[0]
+    step_4 = (log := RankLog(path.parents[1], key, launch, 0)).frame(4)
+    os.truncate(path, log._index[4][2] + step_4.weights_bytes + step_4.details_bytes - 1)
     found = findings(replayed(faulty, pipelines, "", 4, ["s0", "s1"]))
     assert found == ALL_MATCH | {3: "differs", 4: "rank 0's log is cut or damaged at step 4"}
 

@@ -5,5 +5,6 @@
 2. proof_folder.py: where a proof of those steps is written. private_files.py keeps a verifier from
    writing anywhere else.
 3. replay_log.py: each recent step's weights and batches, so that one rank can be replayed alone.
-   log_cost.py decides whether it is on. log_writer.py writes it, in the format of log_files.py.
+   update_log.py adds each update. log_choice.py decides whether it is on. log_writer.py writes it,
+   in the format of log_files.py.
 """

@@ -17,9 +17,11 @@ from replayaudit.torch.history.log_writer import KEPT_STEPS
 #: The log may add this share to a step. Beside a GPU, its thread may take this share of a core.
 MAX_COST, MAX_BUSY = 0.03, 0.25
 #: In a second: a GPU's operations and bytes read, the same for one core, and bytes copied from a
-#: GPU and packed.
+#: GPU, packed, and written as they are.
 _GPU_FLOPS, _GPU_BYTES, _CORE_FLOPS, _CORE_BYTES = 791e12, 4.32e12, 50e9, 8e9
-_COPIED_BYTES, _PACKED_BYTES = 25e9, 250e6
+_COPIED_BYTES, _PACKED_BYTES, _WRITTEN_BYTES = 25e9, 250e6, 1e9
+#: The weights and two moments, which a tape has once in a stretch.
+_STATE_TO_GRADIENTS = 3
 #: Python's part, in each step.
 _LEAST_S = 0.002
 #: By the bytes of a weight: the share of those that its change in a step packs to.
@@ -39,14 +41,23 @@ class Sizes(NamedTuple):
     read_bytes: float
     #: The floating-point operations of its products.
     arithmetic: float
+    #: What its update reads, unless a replica repeats that. It is written as it is.
+    update_bytes: float
 
     @classmethod
     def of(
-        cls, weights_bytes: int, width: int, other_bytes: int, read_bytes: int, arithmetic: int
+        cls,
+        weights_bytes: int,
+        width: int,
+        other_bytes: int,
+        read_bytes: int,
+        arithmetic: int,
+        gradients_bytes: float,
     ) -> "Sizes":
-        """`width` is the bytes of one weight."""
+        """`width` is the bytes of one weight. The gradients are those that go on a tape."""
         packed_bytes = weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS)
-        return cls(weights_bytes, packed_bytes, other_bytes, read_bytes, arithmetic)
+        update_bytes = gradients_bytes * (1 + _STATE_TO_GRADIENTS / STRETCH_STEPS)
+        return cls(weights_bytes, packed_bytes, other_bytes, read_bytes, arithmetic, update_bytes)
 
 
 class Forecast(NamedTuple):
@@ -62,7 +73,8 @@ class Forecast(NamedTuple):
     @classmethod
     def of(cls, sizes: Sizes, ranks: int, on_gpu: bool) -> "Forecast":
         logged_bytes = sizes.weights_bytes + sizes.other_bytes
-        packing_s = logged_bytes / _PACKED_BYTES
+        packing_s = logged_bytes / _PACKED_BYTES + sizes.update_bytes / _WRITTEN_BYTES
+        logged_bytes += sizes.update_bytes
         if on_gpu:
             step_s, beside_s = sizes.arithmetic / _GPU_FLOPS, packing_s
             cost_s = sizes.read_bytes / _GPU_BYTES + logged_bytes / _COPIED_BYTES
@@ -70,7 +82,7 @@ class Forecast(NamedTuple):
             step_s, beside_s = sizes.arithmetic / _CORE_FLOPS, 0.0
             cost_s = sizes.read_bytes / _CORE_BYTES + packing_s
         step_s = max(step_s, _LEAST_S)
-        step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes)
+        step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes + sizes.update_bytes)
         return cls((cost_s + _LEAST_S) / step_s, beside_s / step_s, step_bytes, step_bytes / step_s)
 
     def objection(self) -> str:

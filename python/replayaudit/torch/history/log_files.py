@@ -7,6 +7,9 @@ Each step is then a `Frame`, its slice of the weights (differences.py), and its 
 parcel (kernels/parcel.py) that zstd has packed. A *whole* step needs no earlier one. Any other
 needs the weights of the step before, and the details of the last whole one. Each file begins whole.
 
+The step's update follows, in frames whose `whole_step` is 0: any number with the values that it
+read, in the place of weights, and then one with its details (update_log.py).
+
 Every checksum is keyed by the run, the launch and the rank, so no other's file passes.
 """
 
@@ -14,7 +17,7 @@ import json
 import os
 import re
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -24,7 +27,8 @@ import zstandard
 
 from replayaudit.digest import draw
 
-FORMAT = 2
+#: Format 2 is the same without updates.
+FORMAT, _FORMATS = 3, (2, 3)
 #: Each step S with S % STRETCH_STEPS == 1 is whole.
 STRETCH_STEPS = 32
 _NAME = re.compile(r"((\d+)-[0-9a-f]+)-(\d+)\.log")
@@ -71,6 +75,14 @@ class Volume(NamedTuple):
 
 def checksum(data: Any, seed: int = 0) -> int:
     return xxhash.xxh3_64_intdigest(data, seed)
+
+
+def checksum_of(parts: Iterable[Any]) -> int:
+    """That of them all, end to end."""
+    so_far = xxhash.xxh3_64()
+    for each in parts:
+        so_far.update(each)
+    return so_far.intdigest()
 
 
 def seed_of(key: bytes, launch: str, rank: int, heading: bytes) -> int:
@@ -146,6 +158,8 @@ class RankLog:
             raise LogError(f"rank {rank}'s log is missing: {log} has {whose}", rank)
         #: By step: its frame, its file, and where its weights begin.
         self._index: dict[int, tuple[Frame, Path, int]] = {}
+        #: The same for the frames of each step's update.
+        self._updates: dict[int, list[tuple[Frame, Path, int]]] = {}
         self._unread = {each.path: self._frames_in(each.path) for each in self._volumes}
         #: What the job said of this rank. It is known once a frame has been read.
         self.heading: dict[str, Any] = {}
@@ -165,8 +179,7 @@ class RankLog:
 
     def frame(self, step: int) -> Frame:
         if step not in self._index:
-            earlier = [each.path for each in self._volumes if each.first_step <= step]
-            any(found >= step for path in earlier[-1:] for found in self._unread[path])
+            self._index_through(step)
         if step not in self._index:
             raise LogError(
                 f"rank {self.rank}'s log lacks step {step}: it has a gap, or was pruned, cut or "
@@ -176,11 +189,34 @@ class RankLog:
         return self._index[step][0]
 
     def packed_weights(self, step: int) -> bytes:
-        return self._read(step, 0, self.frame(step).weights_bytes)
+        size_bytes = self.frame(step).weights_bytes
+        return self._read(self._index[step], 0, size_bytes)
+
+    def update_frame(self, step: int) -> Frame:
+        """Its term and total are those of the update's tally, and `held` is of the whole state."""
+        self._index_through(step)
+        if not ((found := self._updates.get(step)) and found[-1][0].details_bytes):
+            raise LogError(f"rank {self.rank}'s log lacks the update of step {step}", self.rank)
+        return found[-1][0]
+
+    def update_details(self, step: int) -> bytes:
+        frame = self.update_frame(step)
+        packed = self._read(self._updates[step][-1], 0, frame.details_bytes)
+        if checksum(packed) != frame.details_checksum:
+            raise self.damaged(step)
+        return zstandard.decompress(packed)
+
+    def update_values(self, step: int) -> bytes:
+        self.update_frame(step)
+        places = self._updates[step][:-1]
+        pieces = [self._read(each, 0, each[0].weights_bytes) for each in places]
+        if list(map(checksum, pieces)) != [each[0].weights_checksum for each in places]:
+            raise self.damaged(step)
+        return b"".join(pieces)
 
     def details(self, step: int) -> bytes:
         frame = self.frame(step)
-        packed = self._read(step, frame.weights_bytes, frame.details_bytes)
+        packed = self._read(self._index[step], frame.weights_bytes, frame.details_bytes)
         if checksum(packed) != frame.details_checksum:
             raise self.damaged(step)
         if frame.whole_step == step:
@@ -193,8 +229,13 @@ class RankLog:
     def damaged(self, step: int) -> LogError:
         return LogError(f"rank {self.rank}'s log is cut or damaged at step {step}", self.rank)
 
-    def _read(self, step: int, skip_bytes: int, size_bytes: int) -> bytes:
-        _, path, at = self._index[step]
+    def _index_through(self, step: int) -> None:
+        if not ((found := self._updates.get(step)) and found[-1][0].details_bytes):
+            earlier = [each.path for each in self._volumes if each.first_step <= step]
+            any(each > step for path in earlier[-1:] for each in self._unread[path])
+
+    def _read(self, place: tuple[Frame, Path, int], skip_bytes: int, size_bytes: int) -> bytes:
+        _, path, at = place
         try:
             with self._source.opened(self.rank, path.name) as read:
                 return read(size_bytes, at + skip_bytes)
@@ -202,7 +243,7 @@ class RankLog:
             raise LogError(f"rank {self.rank}'s log cannot be read: {error}", self.rank) from None
 
     def _frames_in(self, path: Path) -> Iterator[int]:
-        """Indexes a file a stretch at a time, up to any damage, and yields the last step of each.
+        """Indexes a file some frames at a time, up to any damage, and yields the last's step.
 
         No file stays open, since there may be thousands of ranks.
         """
@@ -214,7 +255,7 @@ class RankLog:
             facts = json.loads(heading)
         except (OSError, ValueError):
             return
-        if isinstance(facts, dict) and facts.get("format", FORMAT) != FORMAT:
+        if isinstance(facts, dict) and facts.get("format", FORMAT) not in _FORMATS:
             raise LogError(f"{path} has another format; look back with the release that wrote it")
         seed, at, frame = seed_of(self._key, self._launch, self.rank, heading), len(heading), None
         while True:
@@ -224,7 +265,12 @@ class RankLog:
                         frame = Frame(*_FRAME.unpack_from((data := read(size, at)).ljust(size)))
                         if frame.pack(seed) != data:
                             return
-                        self._index[frame.step], self.heading = (frame, path, at + size), facts
+                        if frame.whole_step:
+                            self._index[frame.step], self.heading = (frame, path, at + size), facts
+                        else:
+                            self._updates.setdefault(frame.step, []).append(
+                                (frame, path, at + size)
+                            )
                         at += size + frame.weights_bytes + frame.details_bytes
             except OSError:
                 return

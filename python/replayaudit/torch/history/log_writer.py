@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import zstandard
 
@@ -96,6 +96,8 @@ class LogWriter:
         self.gap = ""
         #: The oldest step that is left.
         self.oldest_step = 0
+        #: The last that was handed in, and how often something that was has been left out.
+        self.newest_step = self.losses = 0
         #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
         self._taken, self._done = (0, 0), (0, 0)
         self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
@@ -125,6 +127,18 @@ class LogWriter:
     def write(self, packed: Slice, frame: Frame, details: Callable[[], bytes], size: int) -> None:
         """Call it once its gradient has passed. The writer fills in the rest of `frame`."""
         self._add(partial(self._write, packed, frame, details), 1, size)
+        self.newest_step = packed.step
+
+    def write_values(self, step: int, values: Callable[[], list[Bytes]], size_bytes: int) -> None:
+        """Some of what that step's update has read. Gradients would hardly pack."""
+        self._add(partial(self._write_values, step, values), 0, size_bytes)
+
+    def write_update(
+        self, step: int, term: int, total: int, state: int, details: Callable[[], bytes]
+    ) -> None:
+        """Call it once that step is committed, and before the next one's `write`."""
+        frame = Frame(step, 0, term, total, state, 0, 0, 0, 0)
+        self._add(partial(self._write_update, frame, details), 0, 0)
 
     def discard(self) -> None:
         """Has the thread delete this launch's files, and end."""
@@ -147,7 +161,7 @@ class LogWriter:
                 item[0]()
             except Exception as error:  # Whatever it is, it must cost the job only a gap.
                 self.gap, self._needs_whole = f"it could not be written: {error}", True
-                self._looked_s = -SPACE_S
+                self._looked_s, self.losses = -SPACE_S, self.losses + 1
                 with contextlib.suppress(OSError):
                     self._end_volume()
             self._done = self._done[0] + item[1], self._done[1] + item[2]
@@ -180,9 +194,31 @@ class LogWriter:
             weights_bytes=sum(map(len, parts)),
             details_bytes=len(rest),
         )
-        parts = [frame.pack(self._seed), *parts, rest]
         if is_whole and self._is_full(step):
             self._end_volume()
+        self._append(frame, [*parts, rest])
+        self._needs_whole |= not is_whole and self._is_full(step + 1)
+
+    def _write_values(self, step: int, values: Callable[[], list[Bytes]]) -> None:
+        if self._has_written(step):
+            parts = values()
+            sizes = sum(map(len, parts)), 0
+            self._append(Frame(step, 0, 0, 0, 0, log_files.checksum_of(parts), 0, *sizes), parts)
+
+    def _write_update(self, frame: Frame, details: Callable[[], bytes]) -> None:
+        if self._has_written(frame.step):
+            rest = zstandard.compress(details(), 1)
+            frame = frame._replace(details_checksum=checksum(rest), details_bytes=len(rest))
+            self._append(frame, [rest])
+
+    def _has_written(self, step: int) -> bool:
+        """If not, what follows of that step is lost."""
+        has_written = bool(self._file) and self._last_step == step
+        self.losses += not has_written
+        return has_written
+
+    def _append(self, frame: Frame, body: Sequence[Any]) -> None:
+        step, parts = frame.step, [frame.pack(self._seed), *body]
         if not self._file:
             parts.insert(0, self._heading)
         sizes = self._make_room(step, size_bytes := sum(map(len, parts)))
@@ -194,7 +230,6 @@ class LogWriter:
         self._file.writelines(parts)
         self._file.flush()
         self._last_step, self.oldest_step = step, min(each.first_step for each in sizes)
-        self._needs_whole |= not is_whole and self._is_full(step + 1)
         if time.monotonic() > self._synced_s + SYNC_S:
             os.fdatasync(self._file)
             self._synced_s = time.monotonic()

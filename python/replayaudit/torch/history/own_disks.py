@@ -15,9 +15,10 @@ import ssl
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
@@ -25,7 +26,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
 from replayaudit.torch.history import log_files
-from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter, Slice
+from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
 #: Where servers leave their addresses, in the run's folder or in a look back's.
 NOTES = "log-servers"
@@ -242,8 +243,8 @@ class OwnDiskWriter(LogWriter):
         super().close()
         self._copier.close(CLOSING_S)
 
-    def _write(self, packed: Slice, frame: log_files.Frame, details: Callable[[], bytes]) -> None:
-        super()._write(packed, frame, details)
+    def _append(self, frame: log_files.Frame, body: Sequence[Any]) -> None:
+        super()._append(frame, body)
         self._copier.wake()
 
     def _room_in(self, free_bytes: int, share: float) -> float:

@@ -41,6 +41,7 @@ from replayaudit.torch.history.log_writer import LogWriter, Slice, room_at
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
+from replayaudit.torch.history.update_log import LoggedUpdate, UpdateLog
 from replayaudit.torch.history.variables import ScriptVariables, name_of
 from replayaudit.torch.internals import alone
 from replayaudit.torch.kernels import parcel
@@ -212,6 +213,13 @@ class ReplayLog:
             self._why_off = _NOT_DETERMINISTIC
         self._tell()
 
+    def begin_update(self, gradient: Gradient) -> LoggedUpdate:
+        """Call it once the gradients are held. With a late tally that is before `end`."""
+        writer = self._writer
+        if writer and (self._step or writer.newest_step == gradient.step):
+            return self._updates.begin(writer, gradient.step, gradient.began)
+        return LoggedUpdate()
+
     def close(self) -> None:
         """Waits for the last steps to be written, since a look back begins with them."""
         if writer := self._writer or self._discarded:
@@ -308,6 +316,7 @@ class ReplayLog:
     def _decide(self, gradient: Gradient, step: _Step | None, run: Run) -> None:
         """Turns the log on or off, once the first gradient has shown the job's sizes."""
         world, weights, transcript = self._world, self._weights, run.transcript
+        self._updates = UpdateLog(world, self._state, weights, self._held)
         self._is_on_trial, unfit = False, NO_FUNCTION * (not gradient.has_functions)
         if weights.has_own_sums and transcript and transcript.after_sums.result() is None:
             unfit = unfit or CHANGES_SUMS
@@ -317,7 +326,7 @@ class ReplayLog:
         read_bytes = transcript.read_bytes if transcript else 0
         read_bytes += sum(local(g).nbytes for each in weights.replicated_gradients() for g in each)
         mine = weights.slice_bytes, weights.width, other_bytes, read_bytes, run.recorder.arithmetic
-        unfit, total, _ = self._gather(unfit, Sizes.of(*mine), [])
+        unfit, total, _ = self._gather(unfit, Sizes.of(*mine, self._updates.read_bytes()), [])
         mean = Sizes(*(each / world.group.size for each in total))
         forecast = Forecast.of(mean, world.group.size, self._state.device.type != "cpu")
         if self._objection is None and not unfit:

@@ -20,6 +20,7 @@ import zstandard
 from google.protobuf import json_format
 from torch import Tensor
 
+from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import PRIME
 from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
@@ -111,6 +112,10 @@ class AttemptLog:
         #: What each peer logged of the weights, those ranks, and the step that they are of.
         self._rows, self._owners, self._rows_step = np.empty((0, 0), np.uint8), list[int](), 0
 
+    @property
+    def ranks(self) -> range:
+        return range(self._ranks)
+
     def of(self, rank: int) -> RankLog:
         if rank not in self._logs:
             self._logs[rank] = RankLog(self._sources[rank][0], self._key, self._note.launch, rank)
@@ -200,6 +205,22 @@ class AttemptLog:
         if any(same_shards(places, self.places(each)) for each in others):
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
         return Record(rank, step, details, tensors, outcome, places, held, list(map(int, given)))
+
+    @_from_either_copy
+    def update(self, rank: int, step: int) -> dict[str, Any]:
+        """Its details, with the "digest" of the state that it left, which all ranks vouch for."""
+        frames = [self.of(each).update_frame(step) for each in self.ranks]
+        total, own = sum(each.term for each in frames) % PRIME, frames[rank]
+        if draw(rank, own.held) != own.term or {each.total for each in frames} != {total}:
+            raise LogError(f"the log of update {step} is not what the ranks tallied in that step")
+        try:
+            return dict(json.loads(self.of(rank).update_details(step)), digest=own.held)
+        except (ValueError, zstandard.ZstdError):
+            raise self.of(rank).damaged(step) from None
+
+    @_from_either_copy
+    def update_values(self, rank: int, step: int) -> bytes:
+        return self.of(rank).update_values(step)
 
     def follows(self, what: str, rank: int, step: int) -> bool:
         """Whether "other work" or "a write" is known to lie between that step and the last."""

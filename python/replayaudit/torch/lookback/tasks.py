@@ -18,6 +18,7 @@ from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.repeating import Repeater
 from replayaudit.torch.lookback.team import RanOtherwiseError
+from replayaudit.torch.lookback.updating import Updates
 
 #: A replayer ends once it has had no task for so long, and looks for one so often.
 PATIENCE_S, POLL_S = 1.0, 0.05
@@ -37,6 +38,7 @@ class Tasks:
         #: Whether its last control matched. If not, it may have the very fault that the chip had,
         #: and so a match counts only with a control.
         self._is_trusted = False
+        self._updates = Updates()
 
     def work(self, repeater: Repeater, setup: dict[str, str]) -> None:
         """Returns once no task is left. `setup` describes this process, as `preflight` does."""
@@ -85,6 +87,8 @@ class Tasks:
         with self._team.agreeing():
             if matches:
                 log.check_after_sums(rank, step)
+            if matches and self._speaks and not found.beyond_the_log:
+                self._updates.check(log, rank, step)
             needs_one = not (matches and self._is_trusted)
             controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:

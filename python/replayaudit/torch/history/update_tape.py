@@ -1,0 +1,274 @@
+"""Records an update that no replica repeats, so that another chip can (../lookback/updating.py).
+
+A *tape* lists the update's calls, with places in numbered storages for their tensors. It has the
+values of only those bytes that a call read and no earlier call made: chiefly this rank's shard of
+the summed gradient. The weights and the optimizer's state are in it only now and then, since a
+replayer carries its own from step to step. See journal/replaying-updates.md.
+
+Nothing here needs to see every write. One that it misses gives the replayer other results, and
+that keeps the doubt. It must only never take the chip's own work for an input.
+"""
+
+import re
+import weakref
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Any
+
+import torch
+from torch import Tensor, UntypedStorage
+
+from replayaudit.torch import internals
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.kernels import parcel
+from replayaudit.torch.kernels.fingerprint import (
+    SEQUENCES,
+    Fingerprint,
+    bytes_of,
+    fingerprints,
+    tensors_in,
+)
+
+#: A larger tensor from outside the update, such as a batch, is not logged.
+MAX_OTHER_BYTES = 1 << 12
+MAX_ENTRIES = 1 << 20
+_ALL = 0, 1 << 62
+_FROM_PYTHON = torch.ops.aten.lift_fresh.default  # as by `torch.tensor`
+_COLLECTIVES = "_c10d_functional.", "_dtensor."
+_ONLY_WAITS = re.compile("wait|wrap")
+
+Span = tuple[int, int]
+
+
+class _Origin(Enum):
+    """Where those of a storage's bytes come from that the tape does not have."""
+
+    #: The step's gradient, or state that other ranks have too. They must be as they were.
+    HELD = auto()
+    #: Other ranks, or numbers of the host's, which ranks compare.
+    CHECKED = auto()
+    #: Something outside the update, such as a loss. A replayer follows where that goes.
+    OTHER = auto()
+    #: A call that is not on the tape made them, from something that is.
+    LOST = auto()
+
+
+@dataclass(slots=True)
+class _Room:
+    """One storage."""
+
+    storage: weakref.ref[UntypedStorage]
+    origin: _Origin
+    #: The bytes that a replayer has by now, in order, and the views that are known to lie in them.
+    spans: list[Span] = field(default_factory=list)
+    covered: set[int] = field(default_factory=set)
+    views: dict[object, int] = field(default_factory=dict)
+    number: int | None = None
+    lasts: bool = False
+    is_written: bool = False
+
+    def gaps(self, start: int, stop: int) -> list[Span]:
+        found = []
+        for low, high in self.spans:
+            if low < stop and start < high:
+                found.append((start, low))
+                start = high
+        return [each for each in (*found, (start, stop)) if each[0] < each[1]]
+
+    def add(self, start: int, stop: int) -> None:
+        near = [each for each in self.spans if each[0] <= stop and start <= each[1]]
+        joined = min([start, *(low for low, _ in near)]), max([stop, *(high for _, high in near)])
+        self.spans = sorted({*self.spans}.difference(near) | {joined})
+
+    def drop(self, start: int, stop: int) -> None:
+        parts = (((a, min(b, start)), (max(a, stop), b)) for a, b in self.spans)
+        self.spans = [each for pair in parts for each in pair if each[0] < each[1]]
+        self.covered.clear()
+
+
+class Tape:
+    """`own` is the state that a replayer carries. `held` is all else that the update may read.
+
+    `keep` is given the bytes that go into the log, in order, and must copy them.
+    """
+
+    def __init__(
+        self,
+        own: Mapping[str, Tensor],
+        held: Iterable[Tensor],
+        is_whole: bool,
+        keep: Callable[[list[Tensor]], None],
+    ) -> None:
+        self._rooms, self._keep = dict[int, _Room](), keep
+        self._storages: list[tuple[str, int]] = []
+        self._views: list[tuple[Any, ...]] = []
+        self._entries: list[tuple[Any, ...]] = []
+        #: The fingerprints of all that it has sent.
+        self.sent: list[Fingerprint] = []
+        #: Why no replay could repeat it, or "".
+        self.problem = ""
+        #: Whether the optimizers have stepped. An evaluation may follow, which is left out.
+        self.has_stepped = False
+        for each in (*held, *own.values()):
+            room = self._room(each)
+            room.origin, room.lasts = _Origin.HELD, True
+        self._own = {name: self._view(each) for name, each in own.items()}
+        if is_whole:
+            self._give(list(own.values()), is_state=True)
+        for each in own.values():
+            self._room(each).add(*parcel.span_of(each))
+
+    def before(self, call: Call) -> tuple[Any, ...] | None:
+        """Call it just before each operator, and pass what it returns on to `after`."""
+        operator, tensors = call.operator, call.tensors()
+        if operator.func is _FROM_PYTHON:
+            self._room(tensors[0]).origin = _Origin.CHECKED
+        elif operator.name.startswith(_COLLECTIVES):  # It may hand a copy to the real one.
+            self.send([] if _ONLY_WAITS.search(operator.name) else tensors, [])
+        elif operator.computes or operator.allocates or operator.func is internals.item:
+            if tensors and not self._meets(tensors):
+                return None
+            can_repeat = operator.func and not operator.may_draw and call.can_be_copied()
+            if not (can_repeat and self._give(call.inputs())):
+                return ()
+            named = self._placed(list(call.kwargs.values()))
+            return operator.name, self._placed(call.args), list(call.kwargs), named
+        return None
+
+    def after(self, call: Call, entry: tuple[Any, ...] | None, result: Any) -> None:
+        if entry is None:
+            return
+        if not entry:
+            self.lose(call, result)
+        elif call.operator.func is internals.item:
+            self._add("read", entry[1][0]["tensor"], repr(result))
+        else:
+            written = call.written()
+            for each in written:
+                (room := self._room(each)).is_written = True
+                if "out" in call.kwargs:
+                    room.add(*parcel.span_of(each))
+            made = list(map(self._made, tensors_in(result)))
+            self._add("call", *entry, made, [self._room(each).number for each in written])
+
+    def lose(self, call: Call, result: Any) -> None:
+        """For a call that is left out."""
+        if not self._meets(call.tensors()):
+            return
+        made = [each for each in tensors_in(result) if each.layout is torch.strided]
+        rooms = list(map(self._room, [*filter(internals.is_plain, call.written()), *made]))
+        steers = call.operator.func is internals.item and not self.has_stepped
+        if steers or any(each.lasts for each in rooms):
+            self.problem = self.problem or f"the log cannot repeat its {call.operator.name}"
+        for each in rooms:
+            each.drop(*_ALL)
+            each.origin = _Origin.LOST
+
+    def send(self, sent: Sequence[Tensor], received: Sequence[Tensor]) -> None:
+        """Call it just before each collective."""
+        origin = _Origin.OTHER if sent or self.has_stepped else _Origin.CHECKED
+        if self._meets(sent):
+            origin = _Origin.LOST
+            if self._give(sent):
+                origin = _Origin.LOST if self.has_stepped else _Origin.CHECKED
+                self.sent += fingerprints(sent)
+                numbers = [self._number(each) for each in received]
+                self._add("send", list(map(self._view, sent)), numbers)
+            elif not self.has_stepped:
+                self.problem = self.problem or "the log cannot repeat what it sent to other ranks"
+        for each in received:
+            (room := self._room(each)).drop(*parcel.span_of(each))
+            room.origin = _Origin.CHECKED if room.lasts else origin
+
+    def end(self, left: Mapping[str, Tensor], own: Iterable[str]) -> dict[str, Any]:
+        """All of it, for JSON. It says where a replayer has the results: all of the `own` state,
+        and whatever else the update has written of the tensors that it has `left`."""
+        own = set(own)
+        if not self._give([left[name] for name in left if name in own]):
+            self.problem = self.problem or "the log cannot repeat how it made some of its state"
+        results = {n: self._view(t) for n, t in left.items() if n in own or self._has_made(t)}
+        parts = self._storages, self._views, self._entries, self._own, results
+        return dict(zip(("storages", "views", "entries", "own", "results"), parts, strict=True))
+
+    def _has_made(self, tensor: Tensor) -> bool:
+        room = self._room(tensor)
+        is_new = room.spans == [_ALL]
+        return (room.is_written or is_new) and not room.gaps(*parcel.span_of(tensor))
+
+    def _meets(self, tensors: Sequence[Tensor]) -> bool:
+        """Whether any of them has to do with the gradients or the state."""
+        for each in tensors:
+            room = each.layout is torch.strided and self._room(each)
+            if room and (room.origin is not _Origin.OTHER or room.spans):
+                return True
+        return False
+
+    def _give(self, tensors: Sequence[Tensor], is_state: bool = False) -> bool:
+        """Logs the bytes of these that a replayer lacks, or returns False."""
+        wanted = []
+        for each in tensors:
+            room = self._room(each)
+            if (view := self._view(each, room)) in room.covered:
+                continue
+            span = parcel.span_of(each)
+            if room.gaps(*span) and not (is_state or self._may_log(each, room)):
+                return False
+            wanted.append((each, room, view, span))
+        places, values = [], []
+        for each, room, view, span in wanted:
+            for start, stop in room.gaps(*span):
+                room.add(start, stop)
+                places.append((room.number, start, stop, room.origin is _Origin.OTHER))
+                with internals.unwatched():
+                    values.append(bytes_of(each.untyped_storage(), start, stop))
+            room.covered.add(view)
+        if places:
+            self._keep(values)
+            self._add("state" if is_state else "give", places)
+        return True
+
+    def _may_log(self, tensor: Tensor, room: _Room) -> bool:
+        is_held = room.origin is _Origin.HELD and not room.is_written
+        if is_held and not internals.is_copy_on_write(tensor):  # See held.py.
+            self.problem = self.problem or "code that is not PyTorch's may write its gradients"
+        is_large = room.origin is _Origin.OTHER and tensor.nbytes > MAX_OTHER_BYTES
+        return not (is_large or room.origin is _Origin.LOST)
+
+    def _made(self, tensor: Tensor) -> int | None:
+        """The number of a result's storage, if that is new."""
+        if (room := self._room(tensor)).number is not None:
+            return None
+        room.spans, room.origin = [_ALL], _Origin.CHECKED
+        return self._number(tensor)
+
+    def _placed(self, value: Any) -> Any:
+        if isinstance(value, Tensor):
+            return {"tensor": self._view(value)}
+        return list(map(self._placed, value)) if isinstance(value, SEQUENCES) else value
+
+    def _view(self, tensor: Tensor, room: _Room | None = None) -> int:
+        room = room or self._room(tensor)
+        key = tensor.dtype, tensor.storage_offset(), tensor.shape, tensor.stride()
+        if (view := room.views.get(key)) is None:
+            view = room.views[key] = len(self._views)
+            self._views.append((self._number(tensor), *key))
+        return view
+
+    def _number(self, tensor: Tensor) -> int:
+        if (room := self._room(tensor)).number is None:
+            room.number = len(self._storages)
+            self._storages.append((tensor.device.type, tensor.untyped_storage().nbytes()))
+        return room.number
+
+    def _room(self, tensor: Tensor) -> _Room:
+        storage = tensor.untyped_storage()
+        room = self._rooms.get(id(storage))
+        if not room or room.storage() is not storage:
+            room = self._rooms[id(storage)] = _Room(weakref.ref(storage), _Origin.OTHER)
+        return room
+
+    def _add(self, *entry: Any) -> None:
+        if len(self._entries) >= MAX_ENTRIES:
+            self.problem = self.problem or "it has too many calls"
+        self._entries.append(entry)
