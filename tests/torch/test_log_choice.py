@@ -20,7 +20,7 @@ from tests.torch.small_jobs import DDP, mlp, run
         (70e9, 4096, 4096, True, ""),
         (70e9, 4096, 512, True, "to a step"),
         (8e9, 8, 8192, True, "to a step"),
-        (8e9, 128, 8192, True, "of a core"),
+        (8e9, 256, 8192, True, "of a core"),
         (3e6, 3, 128, False, "to a step"),
         (3e6, 3, 4096, False, ""),
     ],
