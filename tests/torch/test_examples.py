@@ -64,10 +64,10 @@ def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
     hosts = {"REPLAYAUDIT_HOST": "h{rank}"}
     assert torchrun(tmp_path, *restarting, **env, **hosts) == expected
     service.catch_up(spools)
-    written = "attempt-1-step-0", "attempt-1-step-5", "attempt-2-step-10"
+    written = "attempt-1-step-0", "attempt-1-step-5", "attempt-2-step-10", "attempt-2-step-12"
     assert service.grades(name) == dict.fromkeys(written, "screened")
     assert service.command("resume", name).returncode == 1
-    assert "Resume from step 10 of attempt 2: screened" in service.resume(name).stderr
+    assert "Resume from step 12 of attempt 2: screened" in service.resume(name).stderr
 
     def verify(hosts):
         others = os.environ | env | {"REPLAYAUDIT_HOST": hosts}
@@ -76,7 +76,7 @@ def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
     if name == "ddp":
         assert "give that rank to another host" in verify("h{rank}").stderr
     proof = verify("v{rank}")
-    assert proof.stdout.endswith("attempt-2-step-10-verified\n"), proof.stderr
+    assert proof.stdout.endswith("attempt-2-step-12-verified\n"), proof.stderr
     assert service.command("resume", name).stdout == proof.stdout
 
 

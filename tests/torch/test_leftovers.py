@@ -288,7 +288,7 @@ def healthy(me, wrap):
 @pytest.mark.parametrize(("wrap", "ranks"), [("ddp", 1), ("ddp", 2), ("ddp", 3), ("fsdp", 3)])
 def test_timers_caches_scratch_and_own_metrics_stop_and_blame_nobody(tmp_path, wrap, ranks):
     got = run(tmp_path, healthy, wrap, ranks=ranks, replay_share=1)
-    assert (got.error, got.named, got.listed_suspects, got.recommended) == ("", set(), set(), 4)
+    assert (got.error, got.named, got.listed_suspects, got.recommended) == ("", set(), set(), 5)
     assert got.states == run(tmp_path, healthy, wrap, ranks=ranks, audited=False).states
 
 

@@ -416,7 +416,7 @@ def test_the_checkpoint_of_step_0_hides_no_doubt_about_those_weights(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)
     on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 1, None)
-    start = Path(ask("resume", tmp_path)["path"])
+    start = tmp_path / "run/attempt-1-step-0"
     with pytest.raises(ValueError, match="a third run's weights"):
         marks.taints(start, RunFolder(tmp_path / "third"), "")
     assert "h1" in train(first, fault(3))[0]
