@@ -73,6 +73,8 @@ type query struct {
 	// ownService is the folder whose embedded service is asked, if one is.
 	ownService string
 	access     *embedded.Access
+	// atStep, if set, is the last step whose checkpoint is wanted.
+	atStep *uint32
 }
 
 // addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the

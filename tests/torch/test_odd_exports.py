@@ -33,7 +33,7 @@ def trained(tmp_path, monkeypatch):
         world = SimpleNamespace(
             rank=rank, step=2, key=b"k", lineage=lineage, folder=RunFolder(folder)
         )
-        (job := exports.Exports(world)).follow([model := Model(3, 5)])
+        (job := exports.Exports(world)).follow([("", model := Model(3, 5))])
         return model, job
 
     return trained

@@ -13,7 +13,7 @@ import shutil
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +28,7 @@ from replayaudit.record.files import files_in, is_there, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.doubtful_exports import DoubtfulExports
+from replayaudit.torch.delivery.description import Description
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
 
@@ -57,6 +58,8 @@ class Exports:
         #: The grade of the step whose update is not verified yet, and the notes written since.
         self._open: Grade | None = None
         self._open_step = 0
+        #: On rank 0, until it is written.
+        self._description: Description | None = None
         self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
 
     @property
@@ -66,6 +69,10 @@ class Exports:
 
     def begin_update(self, step: int, grade: Grade) -> None:
         self._open_step, self._open = step, grade
+        if self._description and self._world:  # Only now has the job got its attempt.
+            description, self._description = self._description, None
+            with _logging_failure(self._world.folder.path):
+                description.write(self._world.folder.path, self._world.lineage.attempt)
 
     def doubt_update(self) -> None:
         """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""
@@ -99,16 +106,18 @@ class Exports:
         finally:
             self.is_paused = False
 
-    def follow(self, modules: Iterable[nn.Module]) -> None:
+    def follow(self, named_modules: Sequence[tuple[str, nn.Module]]) -> None:
         """Has `save_pretrained` leave the note. Each part does, in case an adapter is merged."""
         _jobs.append(self)
+        if self._is_noting_on_rank_0:
+            self._description = Description.of(named_modules)
         with contextlib.suppress(OSError):
             if self._world and not self._world.rank:
                 (self._world.folder.path / _FILES / _ALL_NOTED).mkdir(parents=True)
         for home, name in SAVERS:  # The script may save a copy, or a model that ZeRO has sharded.
             if kind := getattr(sys.modules.get(home), name, None):
                 _wrap(kind)
-        for each in modules:
+        for _, each in named_modules:
             _followed[each] = self
             self.shapes.update(map(_shape_of, _weights_of(each)))
             if owners := [kind for kind in type(each).__mro__ if "save_pretrained" in vars(kind)]:

@@ -1,0 +1,153 @@
+"""Finds the model in each kind of checkpoint."""
+
+import dataclasses
+import json
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from pathlib import Path, PosixPath
+
+from torch import Tensor
+
+from replayaudit.torch.checkpoint import ownership
+from replayaudit.torch.delivery.description import Description
+from replayaudit.torch.state import formats
+
+#: Each tensor by its name, as a function that reads it.
+Weights = dict[str, Callable[[], Tensor]]
+
+HUGGING_FACE, ADAPTER, STATE_DICT, AS_SAVED = "transformers", "peft", "state dict", "as saved"
+_TRAINERS_STATE, _TRAINERS_SHARDS = "trainer_state.json", "pytorch_model_fsdp_0"
+#: Those of a model's settings, its tokenizer and its code.
+_DESCRIPTIVE = ".json", ".txt", ".jinja", ".model", ".tiktoken", ".py", ".md"
+_NOT_TITANS_MODEL = "optimizer.", "dataloader.", "lr_scheduler.", "train_state."
+
+
+class UnknownLayoutError(ValueError):
+    """Only the framework or the script could put the model together."""
+
+
+@dataclasses.dataclass
+class Model:
+    """What to deliver."""
+
+    format: str
+    #: Files to copy, each with the digest that its checkpoint's manifest has for it, if any.
+    copies: dict[str, tuple[Path, str]] = dataclasses.field(default_factory=dict)
+    weights: Weights = dataclasses.field(default_factory=dict)
+    texts: dict[str, str] = dataclasses.field(default_factory=dict)
+    #: The names of the files that hold no weights, and that the grade says nothing of.
+    ungraded: list[str] = dataclasses.field(default_factory=list)
+    remarks: list[str] = dataclasses.field(default_factory=list)
+
+
+def as_saved(path: Path) -> Model:
+    """All of the checkpoint but its manifest, which has the run's key."""
+    manifest = ownership.manifest_of(path)
+    if "files" in manifest:
+        return Model(AS_SAVED, _certified_files(path))
+    own = (each for each in path.iterdir() if each.suffix in (".distcp", ".bin"))
+    return Model(AS_SAVED, {e.name: (e, "") for e in (*own, *path.glob(".metadata"))})
+
+
+def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
+    """`relatives` are other checkpoints of the same training, which may have its settings."""
+    manifest = ownership.manifest_of(path)
+    files = manifest.get("files", {})
+    if _TRAINERS_STATE in files:
+        return _of_trainer(path, described, relatives)
+    if "arrays" in manifest:
+        raise UnknownLayoutError("it is not a PyTorch job's")
+    if not files:
+        weights = _of_loop(path)
+    elif path.is_file():
+        weights = _of_lightning(path)
+    elif ".metadata" in files and files.keys().isdisjoint(("common.pt", "metadata.json")):
+        weights = {
+            n: e for n, e in _tensors_in(path).items() if not n.startswith(_NOT_TITANS_MODEL)
+        }
+    else:
+        raise UnknownLayoutError(
+            "only its framework can put its weights together, as with DeepSpeed's zero_to_fp32.py"
+        )
+    for name, first in described.names.items():
+        if not (read := weights.get(name) or weights.get(first)):
+            raise UnknownLayoutError(f"it does not hold the model's {name} as one plain tensor")
+        weights[name] = read
+    for name in set(described.hidden) - described.names.keys():
+        weights.pop(name, None)
+    texts = described.files if "config.json" in described.files else {}
+    model = Model(HUGGING_FACE if texts else STATE_DICT, {}, weights, texts, [*texts])
+    if not described.names:
+        unknown = "The run's folder does not describe its model, so a tied weight has only one name"
+        model.remarks.append(f"{unknown}, and all buffers are there. Load it with strict=False.")
+    return model
+
+
+def _of_loop(path: Path) -> Weights:
+    tensors = _tensors_in(path)
+    for name in tensors:
+        if name.startswith("rank.") and name.split(".")[2:3] == ["model"]:
+            raise UnknownLayoutError(f"each rank has its own {name.split('.', 3)[3]}")
+    return _within("model.", tensors)
+
+
+def _of_lightning(path: Path) -> Weights:
+    mapped = formats.read_torch(path, [PosixPath]).get("state_dict", {})
+    return {name: each.clone for name, each in mapped.items() if isinstance(each, Tensor)}
+
+
+def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
+    """A proved copy has no settings, and a checkpoint of shards has no safetensors either."""
+    files = _certified_files(path)
+    own = {
+        n: e for n, e in files.items() if n.endswith((".safetensors", ".safetensors.index.json"))
+    }
+    model = Model(STATE_DICT, own)
+    if not own and f"{_TRAINERS_SHARDS}/.metadata" in files:
+        model.weights = _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
+    elif not own:
+        raise UnknownLayoutError("it has no safetensors")
+    settings = next(filter(None, map(_settings_in, (path, *relatives))), {})
+    model.copies |= settings
+    model.texts = {name: text for name, text in described.files.items() if name not in settings}
+    model.ungraded = [*settings, *model.texts]
+    if any(name.endswith("adapter_config.json") for name in model.ungraded):
+        model.format = ADAPTER
+    elif "config.json" in model.ungraded:
+        model.format = HUGGING_FACE
+    elif not described.names:
+        model.remarks.append("No config.json is left. If the model has one, give it with --add.")
+    state = json.loads((path / _TRAINERS_STATE).read_bytes())
+    if (best := state.get("best_global_step")) not in (None, state["global_step"]):
+        model.remarks.append(f"Trainer's best model is that of step {best}. For it: --step {best}")
+    return model
+
+
+def _settings_in(path: Path) -> dict[str, tuple[Path, str]]:
+    """It is empty unless all are there as they were saved."""
+    try:
+        found = {
+            name: each
+            for name, each in _certified_files(path).items()
+            if name.endswith(_DESCRIPTIVE) and not name.endswith((_TRAINERS_STATE, ".index.json"))
+        }
+        intact = all(ownership.digest_of(file) == digest for file, digest in found.values())
+    except (FileNotFoundError, ValueError):
+        return {}
+    return found if intact else {}
+
+
+def _certified_files(path: Path) -> dict[str, tuple[Path, str]]:
+    files = ownership.manifest_of(path).get("files", {}).items()
+    return {name: (path if path.is_file() else path / name, each[1]) for name, each in files}
+
+
+def _tensors_in(path: Path) -> Weights:
+    """Those of a folder that `torch.distributed.checkpoint` can read, each put together whole."""
+    entries, parts = formats.read_metadata(path).state_dict_metadata, formats.read_distributed(path)
+    sizes = {name: list(each.size) for name, each in entries.items() if hasattr(each, "chunks")}
+    return {name: partial(parts[name], [0] * len(size), size) for name, size in sizes.items()}
+
+
+def _within(prefix: str, tensors: Mapping[str, Callable[[], Tensor]]) -> Weights:
+    return {n.removeprefix(prefix): each for n, each in tensors.items() if n.startswith(prefix)}
