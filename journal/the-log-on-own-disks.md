@@ -14,5 +14,5 @@ If a rank's files fail a check, the reader takes the other copy. Python's librar
 **Limits.** A host that dies loses the steps that had not yet been sent. Earlier launches' files are not copied again after a loss. A reader asks once for each frame that it indexes, which has not been timed beyond three hosts.
 
 **A supervised incident.** A 3M-weight Llama on three hosts had an unseen error and a later naming, and ended on the fault-free weights. The spares read the named host's part while the job ran on.
-But the job ended before the look back did, and `supervise` ends all that a job has started. The spares then waited twice 120 s for servers, before the job's own hosts finished the work. That took 270 of the incident's 424 s, and is not mended.
-`supervise` could go straight to the job's hosts when the log is on their disks and no job runs.
+But the job ended before the look back did, and `supervise` ends all that a job has started. The spares then waited twice 120 s for servers, before the job's own hosts finished the work. That took 270 of the incident's 424 s.
+`supervise` now stops the spares as the job ends, and the job's hosts take over their results. The other option was to let the servers outlive the job, but a scheduler ends them whatever we do.
