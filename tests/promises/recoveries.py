@@ -15,7 +15,7 @@ def faulty_job(make, draws, spec, erred_before, logged=True):
     spec = spec | {"fsdp": draws.random() < 0.5, "logged": True}
     job = make(TorchJob, spec, replay_log=logged, replay_share=1e-6)
     # Samples would see an error in step 1, and in step 10, which has an outlier.
-    named, unseen = draws.randrange(15, 20), draws.randrange(2, 10)
+    named, unseen = draws.randrange(15, 20), draws.choice([*range(2, 10), 11])
     job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [named]}
     job.record("checks see", steps=[named])
     if erred_before:

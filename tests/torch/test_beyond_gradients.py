@@ -236,36 +236,6 @@ def test_steps_match_under_ddp_although_only_some_gradients_are_carried_over(tmp
     assert found == ALL_MATCH | {6: "differs"}
 
 
-def works_between_steps(me, faults, every, steers=False):
-    """A product makes a batch every so many steps. The optimizer has products of its own."""
-    spoil(faults)
-    model, encoder = DDP(nn.Linear(32, 32, bias=False)), torch.eye(32)
-    optimizer = torch.optim.Muon(model.parameters())
-    extra = {"plateau": torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer)} if steers else {}
-    for step, rows in enumerate(me.steps(model, optimizer, STEPS, extra=extra, **LOGGED), 1):
-        given = rows[None].bmm(encoder[None])[0] if step % every == 0 else rows
-        me.gradient(lambda rows: model(rows).square().mean().backward(), given)
-        optimizer.step()
-        optimizer.zero_grad()
-
-
-@pytest.mark.parametrize(
-    ("every", "steers", "doubted"), [(1, False, [*ALL_MATCH]), (4, True, [4, 8]), (4, False, [])]
-)
-def test_work_between_steps_keeps_the_doubt_if_training_may_go_by_it(
-    tmp_path, every, steers, doubted
-):
-    found = looked_back(tmp_path, works_between_steps, every, steers)
-    assert [step for step, each in found.items() if each != "matches"] == doubted
-    assert all(found[step].startswith("the step rests on") for step in doubted)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an evaluation")
-def test_an_error_in_a_batch_that_the_chip_makes_only_now_and_then_is_not_cleared(tmp_path):
-    found = looked_back(tmp_path, works_between_steps, 4, faults=[("h1", "aten::bmm", 4)])
-    assert found[4] != "matches"
-
-
 def changes_its_shard(me, _, steps):
     model = fully_shard(nn.Linear(32, 33))
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
@@ -278,9 +248,10 @@ def changes_its_shard(me, _, steps):
 
 
 @pytest.mark.parametrize(
-    ("steps", "doubted"), [([], []), ([3], [3, 4, 5, 6, 7, 8]), (ALL_MATCH, [*ALL_MATCH])]
+    ("steps", "doubted"), [([], []), ([3], [3, 4, 5, 6, 7, 8]), (ALL_MATCH, [*range(2, 9)])]
 )
 def test_a_change_of_a_shard_after_the_optimizers_step_keeps_the_doubt(tmp_path, steps, doubted):
+    """A first update is watched to the end of its step, so that change is replayed."""
     found = looked_back(tmp_path, changes_its_shard, steps)
     assert [step for step, each in found.items() if each != "matches"] == doubted
 

@@ -5,6 +5,7 @@ runs of a gradient that an inquest looks into.
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import torch
@@ -13,6 +14,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.capture import overrides
 from replayaudit.torch.capture.call import Call
 from replayaudit.torch.capture.compiled import KERNELS
+from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.kernels.fingerprint import is_wrapper, tensors_in
 from replayaudit.torch.kernels.operator import Operator, operator_of
 
@@ -55,6 +57,12 @@ class Tracer(internals.TorchDispatchMode):
             return func(*args, **kwargs)
         if any(map(is_wrapper, types)):
             return NotImplemented  # A DTensor, say, comes back with its local tensors.
+        if (follow := FOLLOWING.follower) and isinstance(func, internals.OpOverload):
+            call = Call(operator_of(func), args, kwargs)
+            return follow(call, partial(self._dispatch, func, args, kwargs))
+        return self._dispatch(func, args, kwargs)
+
+    def _dispatch(self, func: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         if self._overrides.would_get(func, args):
             return self._overrides.hand_over(func, func, args, kwargs)
         if not (self._runner and isinstance(func, internals.OpOverload)):
@@ -70,4 +78,5 @@ class Tracer(internals.TorchDispatchMode):
 
     def _kernel(self, operator: Operator, args: Any) -> Any:
         assert self._runner
-        return self._runner(Call(operator, args, {}))
+        run = partial(self._runner, call := Call(operator, args, {}))
+        return follow(call, run) if (follow := FOLLOWING.follower) else run()

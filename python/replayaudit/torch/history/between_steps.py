@@ -1,68 +1,338 @@
-"""Notices that the script computes on the chip between two gradients. No replay repeats that."""
+"""Follows what the script computes on the chip outside micro-batches, to where training uses it.
 
+Each storage is marked with the calls that its values came from. Small calls are copied, and once a
+batch, the state or Python gets their results they are logged, for a replayer to make again. Larger
+work, such as any pass of a model, is not replayed. It keeps a step in doubt if training goes by it.
+"""
+
+import base64
+import contextlib
+import functools
+import re
 import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from types import FrameType
+from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook
-from torch.utils.hooks import RemovableHandle
+from torch import Tensor, UntypedStorage
 
 from replayaudit.torch import internals
+from replayaudit.torch.capture.call import Call, digest_of, generator_for
+from replayaudit.torch.capture.compiled import KERNELS
+from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.capture.overrides import Overrides
-from replayaudit.torch.kernels.fingerprint import Fingerprint, local
-from replayaudit.torch.screen.held import Held
+from replayaudit.torch.capture.tracer import Tracer
+from replayaudit.torch.history import feedback
+from replayaudit.torch.kernels import parcel
+from replayaudit.torch.kernels.fingerprint import (
+    Fingerprint,
+    fingerprints,
+    is_wrapper,
+    local,
+    tensors_in,
+)
 from replayaudit.torch.state.training import State
 
+#: Under this, a step's record has the `Work` before its gradient, and its update's has that after.
+KEY = "between steps"
+#: The most that is copied for one tensor, and the most that is logged in one record.
+MAX_CALLS, MAX_BYTES = 256, 4 << 20
+_MAX_CALL_BYTES = 1 << 20
+#: These compute nothing. Those that make a new tensor are logged too, if there is room.
+_COPIES = re.compile(
+    r"aten\.(_foreach_)?(copy|clone|_to_copy|cat|stack|index|index_select|gather|fill|zero"
+    r"|(new_)?(zeros|ones|full)(_like)?|lift_fresh_copy|constant_pad_nd|repeat)_?\."
+)
 _TORCH, _AUDIT = f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/"
 _ON_THE_WAY = _TORCH, __file__, f"{_AUDIT}capture/", f"{_AUDIT}internals/"
+#: What runs beneath these is part of the update.
+_UPDATING = re.compile(r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/)|/core/optimizer/")
+_UNREPLAYED = "work between steps that is too large to replay"
+
+
+@dataclass(slots=True, eq=False)
+class KeptCall:
+    """On copies of its inputs."""
+
+    call: Call
+    size_bytes: int
+    outputs: list[Fingerprint] = field(default_factory=list)
+    is_logged: bool = False
+
+    def packed(self) -> list[Any]:
+        """For JSON. It waits for the device."""
+        return [base64.b64encode(self.call.pack()).decode(), digest_of(self.outputs)]
+
+
+class _Origin(NamedTuple):
+    calls: frozenset[KeptCall] = frozenset()
+    is_unreplayed: bool = False
+    #: Whether other ranks may have the same, so that no vote would show an error.
+    is_shared: bool = False
+    #: Whether the last call that wrote it came outside an update.
+    is_late: bool = False
+
+
+@dataclass(slots=True)
+class Work:
+    """What training has used, of all that was computed between steps."""
+
+    calls: list[KeptCall] = field(default_factory=list)
+    #: Why a replay of those would not be enough, or "".
+    doubt: str = ""
+    #: Whether values that are not replayed have gone to Python, and to other ranks.
+    has_read: bool = False
+    has_shared: bool = False
+
+    def add(self, other: "Work") -> None:
+        self.calls += other.calls
+        self.doubt = self.doubt or other.doubt
+        self.has_read |= other.has_read
+        self.has_shared |= other.has_shared
+
+    def packed(self) -> list[Any]:
+        """For JSON, in the order of the fields. It waits for the device."""
+        return [[each.packed() for each in self.calls], self.doubt, self.has_read, self.has_shared]
 
 
 class BetweenSteps:
-    """It sees only products, attention and convolutions, and so any pass of a model."""
+    def __init__(self, state: State, overrides: Overrides) -> None:
+        self._state, self._overrides, self._thread = state, overrides, 0
+        self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
+        self._work, self._graphs = Work(), 0
 
-    def __init__(self, overrides: Overrides) -> None:
-        self._overrides, self._has_worked = overrides, False
+    def start(self) -> None:
+        self._thread, self._overrides.on_product = threading.get_ident(), self._note_product
+        FOLLOWING.begin(self._follow, Tracer(self._overrides, lambda call: call.run()[0]))
+        _readers()[:] = [self._note_read]
 
-    def watch(self) -> None:
-        """Call it as a gradient ends."""
-        self._has_worked, self._overrides.on_product = False, self._note
-
-    def end(self) -> bool:
-        """Call it as the next begins. Returns whether the script has computed since."""
+    def stop(self) -> None:
         self._overrides.on_product = None
-        return self._has_worked
+        self._origins.clear()
+        if FOLLOWING.is_with(self._follow):
+            FOLLOWING.end()
+            _readers().clear()
 
-    def _note(self) -> None:
-        files = list[str]()
-        frame: Any = sys._getframe()
-        while frame := frame.f_back:
-            files.append(frame.f_code.co_filename)
-        caller = next((each for each in files if not each.startswith(_ON_THE_WAY)), "")
-        if not (caller.startswith(_AUDIT) or f"{_TORCH}optim/optimizer.py" in files):
-            self._has_worked, self._overrides.on_product = True, None
+    def note_given(self, work: Work, tensors: Iterable[Tensor]) -> None:
+        """Adds to `work` what the tensors come from that a micro-batch is given."""
+        if not self._log(self._origin_of(tensors), work):
+            work.add(Work(doubt=f"a batch or a variable that comes from {_UNREPLAYED}"))
+
+    def take(self) -> Work:
+        """Gives all since the last call, but for what `note_given` has."""
+        if not FOLLOWING.is_with(self._follow):
+            self._doubt("work between steps that another thread or audit has kept from view")
+        with self._guarded():
+            self._note_state()
+        work, self._work = self._work, Work()
+        return work
+
+    def _note_state(self) -> None:
+        """The update's own record shows any change of a weight or a moment that no other rank has
+        made too. It shows one of `extra` only until the update ends."""
+        if not (origins := self._origins):
+            return
+        state = self._state
+        is_sharded, rates = not state.ddps, tensors_in(internals.tree_leaves(state.settings()))
+        groups: list[tuple[Iterable[Tensor], Callable[[_Origin], bool]]] = [
+            (rates, lambda _: True),
+            (state.extra_tensors(), lambda each: each.is_shared or (each.is_late and is_sharded)),
+            (state.tensors().values(), lambda each: each.is_shared),
+        ]
+        marked = {id(each): each for each in origins}
+        for tensors, counts in groups:
+            for each in _storages(internals.locals_of(tensors)):
+                if marked.pop(id(each), None) is not None:
+                    origin = origins.pop(each)
+                    if counts(origin) and not self._log(origin, self._work):
+                        self._doubt(f"weights, a rate or other state that come from {_UNREPLAYED}")
+
+    def _follow(self, call: Call, run: Callable[[], Any]) -> Any:
+        if len(internals.compiled_modules()) != self._graphs:
+            self._graphs = len(internals.compiled_modules())
+            KERNELS.wrap_new_graphs()
+        origin, kept = _Origin(), None
+        with self._guarded(), internals.unwatched():
+            origin, kept = self._before(call)
+        result = run()
+        if any(origin):
+            with self._guarded(), internals.unwatched():
+                self._after(call, result, origin, kept)
+        return result
+
+    @contextlib.contextmanager
+    def _guarded(self) -> Iterator[None]:
+        """An error within it costs only a doubt."""
+        try:
+            yield
+        except Exception as error:
+            self._doubt(f"work between steps that could not be followed: {error!r}")
+
+    def _before(self, call: Call) -> tuple[_Origin, KeptCall | None]:
+        """What its outputs will come from, and its copy if that is kept."""
+        operator = call.operator
+        is_read = operator.func is internals.item
+        if operator.allocates or not (is_read or _is_the_scripts_work()):
+            return _Origin(), None
+        tensors = call.tensors()
+        origin = self._origin_of(tensors)
+        if origin.is_unreplayed or not (operator.computes and self._is_on_the_chip(call)):
+            return origin, None
+        is_copy = bool(_COPIES.match(operator.name))
+        if is_copy and (operator.written or self._leaves_the_chip(call)):
+            return origin, None
+        if kept := _kept(call, origin, share=2 if is_copy else 1):
+            return origin._replace(calls=origin.calls | {kept}), kept
+        return origin if is_copy else _Origin(is_unreplayed=True, is_shared=origin.is_shared), None
+
+    def _after(self, call: Call, result: Any, origin: _Origin, kept: KeptCall | None) -> None:
+        outputs = [*call.written(), *tensors_in(result)]
+        if kept:
+            kept.outputs += fingerprints(call.outputs(result))
+            if (states := kept.call.random_state) is not None:
+                states[1] = _generator_of(call).get_state()
+        if "c10d" in call.operator.name:
+            is_logged = self._log(origin, self._work)
+            self._work.has_shared |= not is_logged
+            origin = _Origin(is_unreplayed=not is_logged, is_shared=True)
+            outputs += call.tensors()
+        elif isinstance(result, int | float | complex):
+            self._read(origin)
+        origin = origin._replace(is_late=FOLLOWING.is_alone)
+        for each in _storages(outputs):
+            self._origins[each] = origin
+
+    def _note_read(self, tensor: Tensor) -> None:
+        if FOLLOWING.follower and any(origin := self._origin_of([local(tensor)])):
+            self._read(origin)
+
+    def _read(self, origin: _Origin) -> None:
+        """Python gets a value."""
+        if _is_the_scripts_work() and not self._log(origin, self._work):
+            self._work.has_read = True
+            if use := feedback.first_use(_frames()):
+                self._doubt(f"a value from {_UNREPLAYED}, which the script uses at {use}")
+
+    def _note_product(self) -> None:
+        is_unseen = threading.get_ident() != self._thread and not internals.in_backward()
+        if is_unseen and _is_the_scripts_work():
+            self._doubt("a product that another thread of the script has computed")
+
+    def _origin_of(self, tensors: Iterable[Tensor]) -> _Origin:
+        found = list(filter(None, map(self._origins.get, _storages(tensors))))
+        is_shared = any(each.is_shared for each in found)
+        if any(each.is_unreplayed for each in found):
+            return _Origin(is_unreplayed=True, is_shared=is_shared)
+        calls = (call for each in found for call in each.calls if not call.is_logged)
+        return _Origin(frozenset(calls), False, is_shared)
+
+    def _log(self, origin: _Origin, work: Work) -> bool:
+        """Returns whether a replay will repeat all that the values came from."""
+        new = [each for each in origin.calls if not each.is_logged]
+        calls = work.calls + new if new else []
+        is_full = len(calls) > MAX_CALLS or sum(each.size_bytes for each in calls) > MAX_BYTES
+        if origin.is_unreplayed or is_full:
+            return False
+        for each in new:
+            each.is_logged = True
+        work.calls += new
+        return True
+
+    def _doubt(self, reason: str) -> None:
+        self._work.doubt = self._work.doubt or reason
+
+    def _is_on_the_chip(self, call: Call) -> bool:
+        return self._state.device.type in _devices(call)
+
+    def _leaves_the_chip(self, call: Call) -> bool:
+        return len(_devices(call)) > 1
 
 
-class LateWrites:
-    """Notices a change of the weights after the optimizer's step, where no replica votes on it."""
+def _kept(call: Call, origin: _Origin, share: int) -> KeptCall | None:
+    """None if it is part of a model's pass, or would need more than that part of the room."""
+    tensors, operator = call.tensors(), call.operator
+    if not (operator.func and operator.repeats) or any(each.requires_grad for each in tensors):
+        return None
+    kwargs = call.kwargs | {"generator": None} if "generator" in call.kwargs else call.kwargs
+    plain = Call(operator, call.args, kwargs)
+    is_captured = torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
+    if is_captured or not plain.can_be_copied():
+        return None
+    size_bytes = sum(stop - start for start, stop in map(parcel.span_of, tensors))
+    total_bytes = size_bytes + sum(each.size_bytes for each in origin.calls)
+    limits = (size_bytes, _MAX_CALL_BYTES), (total_bytes, MAX_BYTES), (len(origin.calls), MAX_CALLS)
+    if any(share * used >= limit for used, limit in limits):
+        return None
+    if operator.may_draw:
+        plain.random_state = _generator_of(call).get_state().repeat(2, 1)
+    return KeptCall(plain.copy(), size_bytes)
 
-    def __init__(self, state: State, held: Held) -> None:
-        self._state, self._held = state, held
-        self._hook: RemovableHandle | None = None
-        self._stepped: list[Fingerprint] = []
 
-    def watch(self) -> None:
-        """Call it as a gradient ends. Master weights are copied after the step, under checks."""
-        if not (self._hook or self._state.ddps or self._state.has_masters()):
-            self._hook = register_optimizer_step_post_hook(internals.StepWatcher(self._note))
+def _generator_of(call: Call) -> torch.Generator:
+    return call.kwargs.get("generator") or generator_for(call)
 
-    def end(self) -> list[Fingerprint]:
-        """Returns the weights' fingerprints as the last optimizer left them, if one has stepped."""
-        if self._hook:
-            self._hook.remove()
-        stepped, self._stepped, self._hook = self._stepped, [], None
-        return stepped
 
-    def _note(self, _: torch.optim.Optimizer) -> None:
-        with internals.unwatched():
-            self._stepped = list(self._held.peek(list(map(local, self._state.parameters.values()))))
+def _devices(call: Call) -> set[str]:
+    found = {each.device.type for each in call.tensors()}
+    asked = call.kwargs.get("device")
+    return (found | {torch.device(asked).type} if asked else found) or {"cpu"}
+
+
+def _storages(tensors: Iterable[Tensor]) -> Iterator[UntypedStorage]:
+    plain = (each for each in tensors if each.layout is torch.strided)
+    return (each.untyped_storage() for each in plain if not is_wrapper(type(each)))
+
+
+def _frames() -> Iterator[FrameType]:
+    """The callers, from the first that is neither PyTorch's nor the follower's."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_filename.startswith(_ON_THE_WAY):
+        frame = frame.f_back
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _is_the_scripts_work() -> bool:
+    """Or its framework's. It is not if the audit or the update has asked for the operator."""
+    frame: Any = sys._getframe()
+    caller = ""
+    while frame := frame.f_back:
+        if (kind := _kind_of_file(frame.f_code.co_filename)) == "update":
+            return False
+        caller = caller or kind
+    return caller != "audit"
+
+
+@functools.lru_cache(1 << 14)
+def _kind_of_file(path: str) -> str:
+    if _UPDATING.search(path):
+        return "update"
+    if path.startswith(_ON_THE_WAY):
+        return ""
+    return "audit" if path.startswith(_AUDIT) and "/adapters/" not in path else "script"
+
+
+@functools.cache
+def _readers() -> list[Callable[[Tensor], None]]:
+    """These are told of `tolist` and `numpy`, which give Python values without any operator."""
+    readers: list[Callable[[Tensor], None]] = []
+
+    def telling(method: Any) -> Any:
+        @functools.wraps(method)
+        def read(tensor: Tensor, *args: Any, **kwargs: Any) -> Any:
+            if not torch.compiler.is_compiling():
+                for each in readers:
+                    each(tensor)
+            return method(tensor, *args, **kwargs)
+
+        return read
+
+    for name in "tolist", "numpy":
+        setattr(Tensor, name, telling(getattr(Tensor, name)))
+    return readers

@@ -12,7 +12,7 @@ import os
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -31,7 +31,7 @@ from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, Af
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
-from replayaudit.torch.history.between_steps import BetweenSteps, LateWrites
+from replayaudit.torch.history.between_steps import KEY, BetweenSteps, Work
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
@@ -77,14 +77,15 @@ class _Step:
     #: The fingerprints of the weights, and those of the `tensors` that the step was given.
     held: list[Fingerprint]
     given: list[Fingerprint] = field(default_factory=list)
-    #: Those of the weights as the last optimizer left them, if they are known.
-    stepped: list[Fingerprint] = field(default_factory=list)
+    #: Is told of those tensors.
+    note_given: Callable[[list[Tensor]], None] = lambda _: None
     #: For JSON, in which a number stands for each of the `tensors`.
     details: dict[str, Any] = field(default_factory=dict)
     tensors: list[Tensor] = field(default_factory=list)
 
     def keep(self, tensors: list[Tensor]) -> int:
         """Copies them, and returns the number of the first."""
+        self.note_given(tensors)
         self.given += fingerprints(tensors)
         self.tensors += parcel.copy_tensors(tensors)
         return len(self.tensors) - len(tensors)
@@ -111,8 +112,9 @@ class ReplayLog:
         self._runner, self._held, self._setup = runner, held, setup
         self._attributes = Attributes(state.modules, buffers_travel=True)
         self._variables = ScriptVariables(state)
-        self._between_steps = BetweenSteps(runner.overrides)
-        self._late_writes = LateWrites(state, held)
+        self._between_steps = BetweenSteps(state, runner.overrides)
+        #: What the script has computed since the last gradient, and whether the next has begun.
+        self._between, self._is_in_gradient = Work(), False
         runner.logged_leftovers = self._variables.left
         #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
         #: and that are still there. A replay takes any other only if another host had it too.
@@ -135,16 +137,19 @@ class ReplayLog:
         self._has_begun = bool(settings.verify)  # A verifier logs nothing.
         self._step: _Step | None = None
         self._notes: LogNotes | None = None
+        if not self._has_begun and settings.replay_log is not False:
+            self._between_steps.start()
 
     def begin(self, gradient: Gradient) -> None:
         """Call it before the step's first micro-batch is added."""
         set_up.stop()
-        has_worked, stepped = self._between_steps.end(), self._late_writes.end()
         if not self._has_begun:
             self._start()
         self._runner.transcribe = self._step = None
         if not (self._writer or self._is_on_trial):
+            self._between_steps.stop()
             return
+        before, self._is_in_gradient = self._work_between(), True
         if self._writer and self._writer.is_behind():
             self._writer.gap = "it fell behind the job"
             return
@@ -153,7 +158,7 @@ class ReplayLog:
             packed = self._pack(self._writer, gradient.step) if self._writer else None
             own = [local(each) for each in state.parameters.values()]
             self._step = step = _Step(packed, list(self._held.peek(own)))
-            step.stepped = stepped
+            step.note_given = partial(self._between_steps.note_given, before)
             step.details = {
                 "attributes": step.keep_attributes(self._attributes.take()),
                 "scales": [_scale(each, step) for each in scalers_of(state)],
@@ -162,7 +167,7 @@ class ReplayLog:
                 "carries gradients": state.pending,
                 "recomputation": self._runner.recomputation.pack(),
                 "micro-batches": [],
-                "follows other work": has_worked,
+                KEY: before,
             }
             gradient.on_add = partial(self._add, step, weakref.proxy(gradient))
             if self._made is None:
@@ -204,9 +209,7 @@ class ReplayLog:
             with self._logging():
                 step.weights = step.weights or self._pack(writer, gradient.step)
                 self._write(writer, step, run.transcript, run)
-        if writer:
-            self._between_steps.watch()
-            self._late_writes.watch()
+        self._between, self._is_in_gradient = Work(), False
         if writer and self._runner.forward_only:
             writer.discard()
             self._discarded, self._writer, self._runner.transcribe = writer, None, None
@@ -226,8 +229,14 @@ class ReplayLog:
             writer.close()
         self._tell()
         self._writer = self._step = self._notes = None
-        self._late_writes.end()
+        self._between_steps.stop()
         set_up.stop()
+
+    def _work_between(self) -> Work:
+        """All so far. It is in the records of both steps, as either's checkpoint may hold it."""
+        if not self._is_in_gradient:
+            self._between.add(self._between_steps.take())
+        return replace(self._between, calls=list(self._between.calls))
 
     def _after_sums(self) -> AfterSums:
         weights = self._weights
@@ -252,7 +261,6 @@ class ReplayLog:
     def _write(self, writer: LogWriter, step: _Step, transcript: Transcript, run: Run) -> None:
         assert step.weights
         step.details |= {"outcome": transcript.outcome, "checks all": run.recorder.checks_all}
-        step.details["follows a write"] = resolved(step.stepped) not in ([], step.held)
         step.details["shed"] = int(run.recorder.shed)
         step.details |= {"given": len(step.tensors), "answers": [], "has sums": transcript.has_sums}
         step.details["after sums"] = transcript.after_sums.result()
@@ -316,7 +324,7 @@ class ReplayLog:
     def _decide(self, gradient: Gradient, step: _Step | None, run: Run) -> None:
         """Turns the log on or off, once the first gradient has shown the job's sizes."""
         world, weights, transcript = self._world, self._weights, run.transcript
-        self._updates = UpdateLog(world, self._state, weights, self._held)
+        self._updates = UpdateLog(world, self._state, weights, self._held, self._work_between)
         self._is_on_trial, unfit = False, NO_FUNCTION * (not gradient.has_functions)
         if weights.has_own_sums and transcript and transcript.after_sums.result() is None:
             unfit = unfit or CHANGES_SUMS
@@ -462,6 +470,6 @@ def _packed(details: dict[str, Any], tensors: list[Tensor], reading: Callable[[]
         return parcel.pack(json.dumps(details, separators=(",", ":"), default=_listed), tensors)
 
 
-def _listed(state: Tensor) -> Any:
-    """For the state of a generator that the script has made."""
-    return {"bytes": state.numpy().tobytes().hex()}
+def _listed(value: Tensor | Work) -> Any:
+    """A tensor is the state of a generator that the script has made."""
+    return {"bytes": value.numpy().tobytes().hex()} if isinstance(value, Tensor) else value.packed()

@@ -6,7 +6,6 @@ suffice. Any other update goes on a tape (update_tape.py).
 
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
 from typing import Any
 from weakref import ref
 
@@ -20,6 +19,7 @@ from replayaudit.torch.capture.call import Call
 from replayaudit.torch.capture.collectives import OPERATORS, Collective, summand_of_functional_sum
 from replayaudit.torch.capture.declared import Declared
 from replayaudit.torch.capture.transcript import SMALL_SUM_BYTES
+from replayaudit.torch.history.between_steps import KEY, Work
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.log_files import STRETCH_STEPS
 from replayaudit.torch.history.log_writer import LogWriter
@@ -66,8 +66,16 @@ class LoggedUpdate:
 class UpdateLog:
     """Make it once the launch's first gradient has passed."""
 
-    def __init__(self, world: World, state: State, weights: LoggedWeights, held: Held) -> None:
-        self.world, self.state, self.held = world, state, held
+    def __init__(
+        self,
+        world: World,
+        state: State,
+        weights: LoggedWeights,
+        held: Held,
+        work_since: Callable[[], Work],
+    ) -> None:
+        """`work_since` gives what the script has computed since the update's gradient."""
+        self.world, self.state, self.held, self.work_since = world, state, held, work_since
         self.reader = DeviceReader(state.device)
         pairs = zip(state.parameters, weights.weights, strict=True)
         #: The names of the weights that replicas compare.
@@ -118,10 +126,16 @@ class _Logged(LoggedUpdate):
 
     def commit(self, state: list[Fingerprint], total: int) -> None:
         details = {"problem": self._problem} if self._problem else self._details
-        text = partial(json.dumps, details, separators=(",", ":"), default=parcel.encode)
+        work, reading = self._log.work_since(), self._log.reader.mark()
+
+        def text() -> bytes:
+            with reading():
+                whole = details | {KEY: work.packed()}
+            return json.dumps(whole, separators=(",", ":"), default=parcel.encode).encode()
+
         digest = combine(state)
         term = draw(self._log.world.rank, digest)
-        self._writer.write_update(self._step, term, total, digest, lambda: text().encode())
+        self._writer.write_update(self._step, term, total, digest, text)
 
     def _try(self, work: Callable[..., Any], *args: Any) -> Any:
         if self._problem:

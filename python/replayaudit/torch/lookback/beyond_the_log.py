@@ -6,8 +6,6 @@ which spares the job that time. Each function names one such thing, or gives "".
 """
 
 import contextlib
-import functools
-import gc
 import logging
 import os
 import sys
@@ -25,12 +23,10 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
-from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from replayaudit.torch.capture.leftovers import MAX_BYTES, Value
 from replayaudit.torch.history.variables import Binding, Packed, is_record
 from replayaudit.torch.kernels.fingerprint import local
-from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.script import (
     GENERATORS,
@@ -167,27 +163,6 @@ def uncompared_write(
     if gradient.has_changed_hidden() or not gradient.can_be_undone():
         return "a change in a weight, an optimizer, `extra` or a library's object"
     return ""
-
-
-def unreplayed_work(log: AttemptLog, rank: int, step: int) -> str:
-    """For what the chip computed before that step, if training may have gone by it.
-
-    An evaluation now and then is let pass. Work before two steps in a row makes batches or sets
-    rates. A launch's first step has no record of that, so the next two speak for it.
-    """
-    if any(log.follows("a write", rank, each) for each in (step, step + 1)):
-        return "a change of the weights after the optimizer's step"
-    worked = partial(log.follows, "other work", rank)
-    now, following = worked(step), worked(step + 1)
-    if (now and worked(step - 1)) or (following and (now or worked(step + 2))):
-        return "what the script computes between steps, as to make its batches"
-    is_steered = now and _has_a_plateau_scheduler()
-    return "an evaluation that ReduceLROnPlateau may have gone by" * is_steered
-
-
-@functools.cache
-def _has_a_plateau_scheduler() -> bool:
-    return any(issubclass(type(each), ReduceLROnPlateau) for each in gc.get_objects())
 
 
 def _values_in(

@@ -222,12 +222,6 @@ class AttemptLog:
     def update_values(self, rank: int, step: int) -> bytes:
         return self.of(rank).update_values(step)
 
-    def follows(self, what: str, rank: int, step: int) -> bool:
-        """Whether "other work" or "a write" is known to lie between that step and the last."""
-        with contextlib.suppress(LogError):
-            return step > 0 and bool(self._details(rank, step)[0][f"follows {what}"])
-        return False
-
     @_from_either_copy
     def check_after_sums(self, rank: int, step: int) -> None:
         """A replay cannot repeat what a rank made of sums that the log lacks. The job must have."""

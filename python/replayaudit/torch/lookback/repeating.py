@@ -20,7 +20,6 @@ from replayaudit.torch.lookback.beyond_the_log import (
     OutsideReads,
     uncompared_write,
     unlogged_read,
-    unreplayed_work,
 )
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
@@ -145,10 +144,9 @@ class Repeater:
             self._setting.begin_step(self._vouched, shards)
         record, state, held = self._vouched.record, self._state, Held()
         details, unvouched = record.details, ""
-        if record.rank == self._pose.rank:  # A control need only match.
-            unvouched = unreplayed_work(log, record.rank, step)
-            if step == 1 and (weight := self._setting.wrong_first_weight(record)):
-                unvouched = f"a first weight that the script does not make here: {weight}"
+        is_first = (record.rank, step) == (self._pose.rank, 1)  # A control need only match.
+        if is_first and (weight := self._setting.wrong_first_weight(record)):
+            unvouched = f"a first weight that the script does not make here: {weight}"
         answering = Answering(self._pose, state, self._weights, shards, record, keeps_buckets)
         runner.transcribe, self._looked_at = lambda: answering, []
         self.is_rerun, self.unlogged = details["is rerun"], ""

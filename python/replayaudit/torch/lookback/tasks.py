@@ -14,6 +14,7 @@ from replayaudit.evidence_pb2 import Chip, Point
 from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
 from replayaudit.torch import preflight
 from replayaudit.torch.history.log_files import LogError
+from replayaudit.torch.lookback.between import check_work_around
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.repeating import Repeater
@@ -89,6 +90,7 @@ class Tasks:
                 log.check_after_sums(rank, step)
             if matches and self._speaks and not found.beyond_the_log:
                 self._updates.check(log, rank, step)
+                check_work_around(log, rank, step)
             needs_one = not (matches and self._is_trusted)
             controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:

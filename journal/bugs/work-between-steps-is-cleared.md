@@ -1,0 +1,30 @@
+# A look back clears a step whose batch or rate the chip got wrong
+
+**The problem.** A replay takes the batch and the weights from the log. So an error that the chip made between two steps matched itself. The first guard looked only for products, and kept the doubt only if they came before two steps in a row. It cleared noise that was added to a batch, an encoder that ran now and then, and a rate that a script cut by hand after an evaluation. It also kept the doubt for an evaluation in every step.
+
+| option | result |
+|---|---|
+| Keep the doubt for any work between steps | No job is cleared: on a CPU even `torch.randn` for a batch is the chip's work |
+| Run that work twice | It doubles an evaluation, and misses an error that repeats, which is the reproduction's |
+| Log all of it, and replay it | Exact. But an evaluation has about 300,000 operators at 80 layers (a count, not a measurement), with gathers and compiled kernels. Not built |
+| Follow storages to the batch and the state | Exact for tensors, but it ends at `item()`, and still doubts `randn` |
+| After `item()`, watch whether the rate changes | Unsound: a wrong score can suppress a cut. And a formula changes the rate in every step |
+| Have `item()` return a subclass of `float` | `math.exp` drops it, and the script's own files would get our type. Not built |
+| **Follow storages, log small calls, and read the source for the rest** | Chosen |
+
+A dispatch mode is on outside micro-batches, while a job has a log. It marks each storage with the calls that it came from. A small call is copied, and is logged only once a batch, the state, another rank or Python gets its result, so no flow in Python matters for it.
+A call that reads a weight, or over 1 MiB, marks its results as not replayed. If Python reads one, [the source](../../python/replayaudit/torch/history/feedback.py) must show that the number ends in a report. Every use that is not on its list keeps the doubt.
+
+A checkpoint of step k may hold what followed that step, and step k + 1 may never be logged, as when it names the chip. So the record of update k and that of gradient k + 1 both have what lay between them. Holding back the first record until the next gradient worked too, but a job that was killed after a checkpoint lost that step.
+The old guard against late writes to a shard missed one before an unlogged step, and left out jobs with master weights. The replay of updates shows both, so it is gone.
+
+A wrong guess: the mode first lay at the bottom of the stack, where a script cannot remove it. The campaign's faulty chip is a mode itself, and would have flipped its bits after the fingerprint.
+
+## What it costs
+
+- Early stopping by an evaluation now keeps the doubt.
+- Steps that 0.4.0.dev8 logged can still be found wrong, but are no longer cleared.
+
+## What is still not seen
+
+Work before the audit starts or on another thread, a kernel that bypasses the dispatcher, the first run of a compiled graph up to its first product, and a value that passes through a file. If a framework reads the value, only the files of the script that are on the stack are searched, for `metrics`, `logs` and three more names.

@@ -1,0 +1,47 @@
+"""Repeats what the chip computed around a step, as ../history/between_steps.py has logged it."""
+
+import base64
+import functools
+import gc
+from typing import Any
+
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.history.between_steps import KEY, Work
+from replayaudit.torch.history.log_files import LogError
+from replayaudit.torch.lookback.reading import AttemptLog
+
+
+def check_work_around(log: AttemptLog, rank: int, step: int) -> None:
+    """Raises LogError unless another host gets all of it that training has used."""
+    work = _logged(log, rank, step)
+    if work.has_shared and rank:  # Scripts often have rank 0 decide for all.
+        work.add(Work([], (first := _logged(log, 0, step)).doubt, first.has_read))
+    if work.has_read and not work.doubt and _has_a_plateau_scheduler():
+        work.doubt = "an evaluation that ReduceLROnPlateau may have gone by"
+    if doubt := work.doubt or next(filter(None, map(_differing, work.calls)), ""):
+        raise LogError(f"the step rests on {doubt}")
+
+
+def _logged(log: AttemptLog, rank: int, step: int) -> Work:
+    """What came before its gradient, and after it."""
+    work = Work()
+    for details in log.record(rank, step).details, log.update(rank, step):
+        work.add(Work(*details.get(KEY, [[], "work between steps that the log lacks"])))
+    return work
+
+
+def _differing(logged: Any) -> str:
+    packed, result = logged
+    try:
+        call = Call.unpack(base64.b64decode(packed))
+        is_alike = call.replay()[0] == result
+    except (ValueError, RuntimeError) as error:
+        return f"an operator between steps that cannot be replayed: {error}"
+    return "" if is_alike else f"{call.operator.name} between steps, which gives other bits here"
+
+
+@functools.cache
+def _has_a_plateau_scheduler() -> bool:
+    return any(issubclass(type(each), ReduceLROnPlateau) for each in gc.get_objects())

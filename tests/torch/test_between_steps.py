@@ -1,0 +1,241 @@
+"""What the script computes between steps is replayed if it is small. If it is not, it keeps the
+doubt wherever training may go by it."""
+
+import contextlib
+import math
+import runpy
+import sys
+import threading
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+from replayaudit.torch.history import feedback
+from tests.torch.logged_jobs import spoil
+from tests.torch.small_jobs import DDP, batch
+from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
+
+
+def doubted(found):
+    assert all(each == "matches" or each.startswith("the step rests on") for each in found.values())
+    return [step for step, each in found.items() if each != "matches"]
+
+
+def works_a_little(me, faults):
+    """The optimizer has products of its own."""
+    spoil(faults)
+    model, encoder = DDP(nn.Linear(32, 32, bias=False)), torch.eye(32)
+    optimizer = torch.optim.Muon(model.parameters())
+    ahead = None
+    for step, rows in enumerate(me.steps(model, optimizer, 16, **LOGGED), 1):
+        if step % 4 == 0:
+            rows = rows[None].bmm(encoder[None])[0]
+        rows = (rows if ahead is None else ahead) + torch.rand(32).sin()
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        ahead = batch(step, me.rank).cos() if step == 6 else None
+        optimizer.step()
+        optimizer.zero_grad()
+        dist.all_reduce(rate := torch.full((2,), 0.01).tan())
+        optimizer.param_groups[0]["lr"] = rate.tolist()[0]
+
+
+def test_small_work_is_replayed_wherever_its_results_go(tmp_path):
+    wrong = {1: "sin", 4: "bmm", 6: "cos", 10: "tan", 16: "tan"}
+    faults = [("h1", f"aten::{name}", step) for step, name in wrong.items()]
+    found = looked_back(tmp_path, works_a_little, faults=faults, stretches=[(1, 0, 16)])
+    # A rate is in the checkpoints of both steps around it.
+    assert doubted(found) == [1, 4, 7, 10, 11, 16]
+    assert all("gives other bits here" in found[step] for step in doubted(found))
+
+
+def evaluates(me, _, steers):
+    """Its rate follows a formula, and it reports every step's loss and every evaluation."""
+    model, history, best = DDP(nn.Linear(32, 32)), [], math.inf
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer) if steers else None
+
+    def gradient(rows):
+        (loss := model(rows).square().mean()).backward()
+        return loss.detach()
+
+    def evaluate():
+        with torch.no_grad():
+            dist.all_reduce(total := sum(model(batch(at, 9)).square().mean() for at in range(3)))
+        return total.item() / 3
+
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        optimizer.param_groups[0]["lr"] = 0.1 / step
+        loss = me.gradient(gradient, rows)
+        norm = nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        if not math.isfinite(norm):
+            continue
+        optimizer.step()
+        optimizer.zero_grad()
+        print(f"{step}: {loss / 2:.3f}")
+        if step in (2, 3, 4):
+            history.append(score := evaluate())
+            if score < best:
+                best = score
+                print("the best so far", math.exp(best))
+        if step == 4 and plateau:
+            plateau.step(model(rows).sum().detach())
+
+
+@pytest.mark.parametrize(("steers", "steps"), [(False, []), (True, [2, 3, 4, 5])])
+def test_an_evaluation_keeps_the_doubt_only_if_a_scheduler_may_go_by_it(tmp_path, steers, steps):
+    assert doubted(looked_back(tmp_path, evaluates, steers)) == steps
+
+
+def goes_by_a_model(me, _):
+    model, encoder = DDP(nn.Linear(32, 32)), nn.Linear(32, 32)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+
+    @torch.no_grad()
+    def encoded(rows):
+        return encoder(rows).tanh()
+
+    for step, rows in enumerate(me.steps(model, optimizer, 20, **LOGGED), 1):
+        if step == 2:
+            rows = torch.cat([rows, encoded(rows)])
+        if step == 5:
+            rows = rows[encoded(rows).sum(1).numpy().argsort()[:4]]
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if step == 8 and encoded(rows).mean() > 9:
+            optimizer.param_groups[0]["lr"] /= 2
+        if step == 11:
+            dist.all_reduce(change := encoded(rows).mean())
+            model.module.bias.data += change
+        if step == 14:
+            dist.reduce(score := encoded(rows).mean(), 0)
+            if me.rank == 0 and score.item() > 9:
+                optimizer.param_groups[0]["lr"] /= 2
+        if step == 17:
+            (thread := threading.Thread(target=encoded, args=[rows])).start()
+            thread.join()
+        if step == 20:
+            optimizer.param_groups[0]["lr"] = encoded(rows).mean() * 0 + 0.1
+
+
+def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path):
+    found = looked_back(tmp_path, goes_by_a_model, stretches=[(1, 0, 20)])
+    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 20]
+
+
+def makes_micro_batches(me, faults):
+    spoil(faults)
+    model = DDP(nn.Linear(32, 32))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    def gradient(rows, is_last):
+        with contextlib.nullcontext() if is_last else model.no_sync():
+            model(rows).square().mean().backward()
+
+    for rows in me.steps(model, optimizer, STEPS, **LOGGED):
+        me.audit.micro_batch(gradient, rows, False)
+        me.audit.micro_batch(gradient, rows.sin(), True)
+        me.audit.end_gradient()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_work_between_two_micro_batches_is_replayed_too(tmp_path):
+    found = looked_back(tmp_path, makes_micro_batches, faults=[("h1", "aten::sin", 4)])
+    assert doubted(found) == [4]
+
+
+class WithMasters(torch.optim.SGD):
+    def __init__(self, weights):
+        self.weights = list(weights)
+        super().__init__([each.detach().clone() for each in self.weights], 0.1)
+
+    def step(self):
+        for master, weight in zip(self.param_groups[0]["params"], self.weights, strict=True):
+            master.grad, weight.grad = weight.grad, None
+        super().step()
+
+
+def changes_its_shard(me, faults, has_masters):
+    spoil(faults)
+    model = fully_shard(nn.Linear(32, 33))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    if has_masters:
+        optimizer = WithMasters(model.parameters())
+    trained = optimizer.param_groups[0]["params"]
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        for weight, each in zip(model.parameters(), trained, strict=True):
+            if step == STEPS:
+                weight.data.copy_(each.data.tanh())
+            elif has_masters:
+                weight.data.copy_(each)
+
+
+@pytest.mark.parametrize("has_masters", [False, True])
+def test_a_wrong_change_of_a_shard_after_the_last_step_keeps_its_doubt(tmp_path, has_masters):
+    faults = [("h1", "aten::tanh", STEPS)]
+    found = looked_back(tmp_path, changes_its_shard, has_masters, faults=faults)
+    assert [step for step, each in found.items() if each != "matches"] == [STEPS]
+
+
+REPORTS = [
+    "print(f'{read():.3f}')",
+    "x = read(); history = []; history.append(x); wandb.log({'mean': sum(history) / len(history)})",
+    "scores = {}\nfor name in 'ab': scores[name] = read()\nwriter.add_scalar('a', scores['a'], 1)",
+    "def score(): return math.exp(read())\nlogger.info('%s', score())",
+    "if (x := read()) < best:\n    best = x\n    torch.save(model.state_dict(), 'best')",
+    "def show(x, rows): print(x); train(rows)\nshow(read(), rows)",
+    "def score():\n    loss = read()\n    print(loss)\ndef step(loss): loss.backward()\nscore()",
+    "assert read() < 9",
+]
+STEERS = [
+    "group['lr'] = read()",
+    "x = read()\nfor group in optimizer.param_groups: group['lr'] *= x",
+    "scheduler.step(read())",
+    "sampler.weights = [read()]",
+    "if read() > best: scheduler.step()",
+    "for rows in data:\n    if read() > best: continue\n    train(rows)",
+    "def score(): return math.exp(read())\nrows = data[int(score())]\ntrain(rows)",
+    "def gradient(loss): (loss * scale).backward()\nscale = read()",
+    "weights = [1]; sampler = Sampler(weights); weights[0] = read()",
+    "factor = read(); LambdaLR(optimizer, lambda step: factor)",
+    "def cut(): group['lr'] /= 2\nif read() > best: cut()",
+    "def check():\n    if read() < best: return\n    scheduler.step()\ncheck()",
+    "class Net:\n    def forward(self, x): return x * self.gain\n"
+    "    def tune(self): self.gain = read()\nNet().tune()",
+    "torch.manual_seed(read())",
+]
+
+
+class ReadError(Exception):
+    pass
+
+
+@pytest.mark.parametrize("script", REPORTS + STEERS)
+def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
+    def read():
+        frames, frame = [], sys._getframe(1)
+        while frame.f_code.co_filename == str(path):
+            frames, frame = [*frames, frame], frame.f_back
+        raise ReadError(feedback.first_use(frames))
+
+    class Anything(list):
+        def __getattr__(self, _):
+            return self
+
+    (path := tmp_path / "script.py").write_text(script)
+    names = dict.fromkeys(("scheduler", "torch", "math", "logger"), Anything())
+    names |= {"read": read, "data": [0], "Sampler": list}
+    with pytest.raises(ReadError) as raised:
+        runpy.run_path(str(path), names)
+    assert str(raised.value).startswith("script.py:") == (script in STEERS)
+    assert "cannot be followed" not in str(raised.value)
