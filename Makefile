@@ -236,6 +236,11 @@ detection: all
 chaos: all
 	go test -tags chaos -run Chaos -count 1 -timeout 3h -v ./internal/drill $(CHAOS)
 
+# Kills, pauses and freezes each kind of rank in each phase of a PyTorch job.
+.PHONY: lost-ranks
+lost-ranks: torch
+	.venv/bin/pytest -q -n 4 tests/torch/lost_ranks_everywhere.py $(ARGS)
+
 # The PyTorch audit's benchmarks; see docs/screen.md. Each takes ARGS=--help.
 .PHONY: odds recall healthy-jobs python-time pytorch-overhead
 recall: torch

@@ -7,7 +7,6 @@ that is up to date, and that the run's own folder does not contradict. Without o
 """
 
 import contextlib
-import json
 import logging
 import os
 import re
@@ -31,14 +30,10 @@ from replayaudit.torch.checkpoint import (
     resharding,
 )
 from replayaudit.torch.checkpoint.vetting import Use, held_against, own_lineage
-from replayaudit.torch.history.proof_folder import original_of
 from replayaudit.torch.history.step_log import StepLog
-from replayaudit.torch.kernels.fingerprint import combine
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.screen.levels import level_of
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state.training import resolved
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
@@ -411,75 +406,3 @@ def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) ->
     listed, silence = asking.checkpoints(world, settings, wait_s=2, including=own)
     flaw, doubt = held_against(world, own, listed, is_current=not silence)
     return None if flaw or (doubt and not settings.accept_doubtful) else path
-
-
-class DataPosition:
-    """Checks that a restart's first batch is the one that followed its checkpoint before.
-
-    If the earlier run ended before it drew that batch, all that can be noticed is a return to the
-    run's very first batch.
-    """
-
-    def __init__(self, world: World, settings: TorchSettings, resumed: str) -> None:
-        self._world, self._settings, self._resumed = world, settings, original_of(resumed)
-        self._first_step = world.step
-
-    def check(self, gradient: Gradient) -> None:
-        """Raises SetupError if the first batch after a restart is wrong. All ranks call it."""
-        world, settings = self._world, self._settings
-        if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
-            return
-        batch, expected, first, unread = combine(resolved(gradient.fingerprints)), None, None, ""
-        try:
-            expected, first = self._read(self._resumed), self._read("start")
-        except OSError as error:
-            unread = f"cannot check the position in the data: {error}"
-        refuse(world, unread, when=not settings.report_only)
-        differs = expected not in (None, batch)
-        began_again = expected is None and batch == first and len(gradient.fingerprints) > 1
-        mine = json.dumps([[world.chip.host] if differs else [], differs, began_again]).encode()
-        hosts, ranks, again = json.loads(world.side_channel.all_reduce(mine, _add))
-        # One faulty host may have recorded wrong fingerprints. That must not block every restart.
-        wrong = len(hosts) > 1 or ranks == world.group.size
-        problem = (
-            f"the job resumed after step {gradient.step - 1}, but at the wrong position in its "
-            "data: its batch is not the one that came next before. Save and restore the data "
-            "loader with the checkpoint. If the change is meant, set REPLAYAUDIT_CHECK_DATA=0"
-        )
-        refuse(world, problem if wrong and not settings.report_only else "")
-        if world.rank == 0 and ranks:
-            log.warning("replayaudit: on %d ranks, %s", ranks, problem)
-        elif world.rank == 0 and again:
-            log.warning(
-                "replayaudit: step %d has the same batch as step 1. Unless the data repeats here, "
-                "the job has resumed at the wrong position in its data",
-                gradient.step,
-            )
-
-    def record(self, gradient: Gradient, last_checkpoint: str) -> None:
-        """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
-        names = ["start"] if gradient.step == 1 else []
-        if (last := original_of(last_checkpoint)).endswith(f"-step-{gradient.step - 1}"):
-            names.append(last)
-        for name in names if not self._settings.verify else ():
-            with contextlib.suppress(OSError):
-                self._path(name).parent.mkdir(parents=True, exist_ok=True)
-                ranks, batch = self._world.group.size, combine(resolved(gradient.fingerprints))
-                write_file(self._path(name), b"%d %d" % (ranks, batch), sync=False)
-
-    def _read(self, name: str) -> int | None:
-        """A recorded batch's fingerprint. None if there is none for this number of ranks."""
-        try:
-            ranks, batch = map(int, self._path(name).read_bytes().split())
-        except (FileNotFoundError, ValueError):
-            return None
-        return batch if ranks == self._world.group.size else None
-
-    def _path(self, name: str) -> Path:
-        return self._world.folder.path / "batches" / name / str(self._world.rank)
-
-
-def _add(items: list[bytes]) -> bytes:
-    hosts, ranks, again = zip(*map(json.loads, items), strict=True)
-    distinct = sorted({host for each in hosts for host in each})
-    return json.dumps([distinct[:2], sum(ranks), sum(again)]).encode()

@@ -3,7 +3,7 @@
 One log covers the steps from one checkpoint to the next, and is kept after both are deleted. The
 files are in the run's folder, as trails/CHECKPOINT/RANK.json. In a large job that many files would
 hold up each save, so a block of ranks shares trails/CHECKPOINT/from-RANK.jsonl, with a line for
-each. ../verify reads them.
+each. ../verify reads them, and old_logs.py packs or deletes the old ones.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.record.screening import RACY
 from replayaudit.torch.capture.claim import StepClaim
-from replayaudit.torch.history import claim_summary
+from replayaudit.torch.history import claim_summary, packs
 from replayaudit.torch.history.proof_folder import finished_copies, original_of
 from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.screen.recomputation import Recomputation
@@ -207,10 +207,10 @@ def _block_of(logs: Path, rank: int) -> Path:
 def _read(logs: Path, rank: int) -> dict[str, Any]:
     """Raises OSError or ValueError."""
     with contextlib.suppress(FileNotFoundError):
-        return checkpoint.parse_manifest(logs, (logs / f"{rank}.json").read_bytes())
+        return checkpoint.parse_manifest(logs, packs.read(logs / f"{rank}.json"))
     # Each line has its own digest, so damage to one costs no other rank its log.
     mark = b'"rank": %d,' % rank
-    for line in (each for each in _block_of(logs, rank).read_bytes().split(b"\n") if mark in each):
+    for line in (each for each in packs.read(_block_of(logs, rank)).split(b"\n") if mark in each):
         if (kept := checkpoint.parse_manifest(logs, line))["rank"] == rank:
             return kept
     raise ValueError("its block lacks it")
@@ -231,7 +231,8 @@ def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
         of_attempt = sorted(folder.glob(f"trails/{name.rpartition('-')[0]}-*"))
         files = (re.fullmatch(_FILE, each.name) for each in sorted(folder.glob(f"trails/{name}/*")))
         own = first_of((each.name, rank) for each in of_attempt)
-        peer = first_of((name, int(each[1])) for each in files if each)
+        ranks = [int(each[1]) for each in files if each]
+        peer = first_of((name, r) for r in ranks + packs.first_ranks(folder / "trails" / name))
         if not (own and peer):
             raise
     own.previous, own.began, own.lineage = peer.previous, peer.began, peer.lineage
