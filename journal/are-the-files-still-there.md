@@ -45,6 +45,24 @@ unfinished (f281e4d).
 `status` first showed the resume point alone. After a drill that spoilt the three newest checkpoints, it
 showed step 150 of 300 and no trouble. It now lists what was lost.
 
+## No answer waits for storage
+
+Each kind of look had its own time limit, from 0.3 to 3 s, and every answer paid them again on slow storage. A look that ran out counted as a folder that
+the node cannot see. So `status` offered a checkpoint without a word, though it had not read the notes that could take it back.
+
+| option | result |
+|---|---|
+| Sweep every run all the time, answer only from the last sweep, and give commands a call that waits for a new one | c442906a has it. Any other caller is offered files that were deleted up to 5 s before, as if all were well. An idle fleet needs dormant runs, and waking. Not ported |
+| A header by which a command asks the node to wait | Not built: commands ask again after a stale answer anyway |
+| **One kind of look. It is begun for the answer while storage is quick, and swept once three in a row took over 50 ms** | Chosen. On a local disk answers are as fresh as before, and an idle node reads nothing. Storage that hangs costs 0.3 s once for each thing looked at |
+
+One slow look does not count, since on a busy machine it lacked a core, and a test that then deletes a file must see that at once.
+A caller that reads the files itself is told `stale` only for the first 3 s, or one node's dead mount would stop every restart.
+
+Heirs' marks are shared by all answers. An answer that took an old look could have replaced the marks of one that waited for a new look. So the looks come first, and the round's number after them.
+
+The tests use a simulated clock and a storage that blocks. No real slow file system was measured.
+
 ## Left open
 
 Every node that can see a checkpoint and is asked about it reads it. At terabytes that is too much, and

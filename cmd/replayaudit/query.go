@@ -41,7 +41,7 @@ const exitCodesHelp = `
   2  bad usage, or several runs have that name
   3  no node of the service answered
   4  the service does not know the run
-  5  the answer was printed, but is stale: no node could reach a majority, or the run has left that service`
+  5  the answer was printed, but is stale: no node could reach a majority or the storage, or the run has left that service`
 
 const runHelp = `
 

@@ -94,6 +94,14 @@ func (m *Monitor) Check(ctx context.Context) error {
 	}
 }
 
+// CheckNow is Check for a caller that paces and bounds its own calls. It always looks, however long that takes.
+func (m *Monitor) CheckNow() error {
+	m.mu.Lock()
+	m.validUntil = time.Time{}
+	m.mu.Unlock()
+	return m.Check(context.Background())
+}
+
 // look runs one check in the background, given the last hashing, and publishes the result.
 func (m *Monitor) look(hashed hashResult) {
 	start := time.Now()

@@ -232,7 +232,7 @@ func (s *server) watchFolders(ctx context.Context) {
 			if !ended {
 				continue
 			}
-			seen := s.look(r.describe().Folder, time.Now().Add(lookTimeout))
+			seen := s.folders.label(ctx, r.describe().Folder)
 			_ = s.recordActivity(l.ctx, r, func() *pb.Activity { return UnheardAttempt(r.name, r.activity, seen, s.SilentAfter) })
 		}
 	}

@@ -27,14 +27,14 @@ const (
 )
 
 // advise says which proof to try for the checkpoints in doubt, or why there is none.
-func (r *run) advise(shown *api.Doubtful, sum judge.Doubtful, noted []judge.Note) {
+func (r *run) advise(ctx context.Context, shown *api.Doubtful, sum judge.Doubtful, noted []judge.Note) {
 	if shown.VerifyCommand, shown.NoProof = r.verifyCommand(sum.ToProve.Path, sum.Newest.Screening); sum.BeyondProof || shown.NoProof != "" {
 		return
 	}
 	r.entries.RLock()
 	advice := r.judge.Advise(sum, mostTargets, noted...)
 	r.entries.RUnlock()
-	if i := slices.IndexFunc(advice.Targets, r.hasFilesForAProof); i >= 0 {
+	if i := slices.IndexFunc(advice.Targets, func(c judge.Checkpoint) bool { return r.hasFilesForAProof(ctx, c) }); i >= 0 {
 		c := advice.Targets[i]
 		shown.ToProve = &pb.Point{Attempt: c.Attempt, Step: c.Step}
 		if shown.VerifyCommand, shown.NoProof = r.verifyCommand(c.Path, c.Screening); advice.Failed && shown.NoProof == "" {
@@ -52,11 +52,11 @@ func (r *run) advise(shown *api.Doubtful, sum judge.Doubtful, noted []judge.Note
 }
 
 // hasFilesForAProof is true for a loop's checkpoint even if it was pruned, since its step logs are enough.
-func (r *run) hasFilesForAProof(c judge.Checkpoint) bool {
+func (r *run) hasFilesForAProof(ctx context.Context, c judge.Checkpoint) bool {
 	if filepath.Base(c.Path) == fmt.Sprintf("attempt-%d-step-%d", c.Attempt, c.Step) {
 		return true
 	}
-	err := r.files.check(context.Background(), c) // It has a time limit of its own.
+	err := r.files.check(ctx, c)
 	return err == nil || errors.Is(err, checkpoint.ErrUnfinished)
 }
 

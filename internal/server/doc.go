@@ -12,6 +12,7 @@
 //   - Evidence comes in through leader.go and forward.go, is decoded by decode.go, and is judged in submit.go.
 //     members.go records which hosts take part in a run.
 //   - origins.go follows the checkpoints of other runs that a run began from, and own_notes.go lets other services do so.
+//   - storage.go is all that a node reads of runs' folders, and looks.go keeps answers from waiting for that.
 //   - files.go checks checkpoints' files, and feedback.go tells agents which ones to keep.
 //   - activity.go notices a run that has gone silent, and hook_sender.go delivers verdicts to hooks.
 //   - query.go, status.go, hosts.go, machine_history.go, watch.go and metrics.go answer queries, in the

@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// checkTimeout is how long to wait for one checkpoint's files to be checked. A search for a usable
-	// checkpoint stops after maxUnfinished timeouts; otherwise it would have the node read every checkpoint
-	// at once.
-	checkTimeout  = 300 * time.Millisecond
+	// A search for a usable checkpoint stops after maxUnfinished that are still being checked; otherwise it would have
+	// the node read every checkpoint at once.
 	maxUnfinished = 3
 	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
 	fewCheckpoints = 8
@@ -33,7 +31,7 @@ const (
 // files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
 // otherwise relies on the findings in the ledger.
 type files struct {
-	disabled bool // Config.NoFileChecks
+	storage Storage // nil if this node reads none
 	// folderOf returns a checkpoint's path and files.
 	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
@@ -47,13 +45,13 @@ type files struct {
 }
 
 type monitored struct {
-	*checkpoint.Monitor
+	look[error]
+	monitor     *checkpoint.Monitor
 	certificate string
-	lookedAt    time.Time // guarded by files.mu
 }
 
 func (f *files) init(s *server, r *run) {
-	f.disabled, f.problems, f.monitors = s.NoFileChecks, map[string]string{}, map[string]*monitored{}
+	f.storage, f.problems, f.monitors = s.folders.storage, map[string]string{}, map[string]*monitored{}
 	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
 	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
@@ -81,7 +79,7 @@ func (r *run) folderOf(ctx context.Context, c judge.Checkpoint) (*pb.Checkpoint,
 }
 
 // monitorOf returns the monitor of a checkpoint, and creates it if need be.
-func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
+func (f *files) monitorOf(c judge.Checkpoint) *monitored {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.monitors[c.Id]
@@ -89,30 +87,31 @@ func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
 		// Consider two monitors for eviction for each one created, so that the list can shrink again.
 		for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
 			old := f.active[0]
-			if f.active[0], f.active = nil, f.active[1:]; time.Since(old.lookedAt) < inUseFor {
+			if f.active[0], f.active = nil, f.active[1:]; !old.isIdle(inUseFor) {
 				f.active = append(f.active, old)
 			} else {
 				delete(f.monitors, old.certificate)
 			}
 		}
-		m = &monitored{certificate: c.Id, Monitor: checkpoint.NewMonitor(c.Folder)}
+		m = &monitored{certificate: c.Id, monitor: checkpoint.NewMonitor(c.Folder), look: look[error]{spared: true, askedAt: time.Now()}}
 		if c.Folder == nil {
-			m.Monitor = checkpoint.NewLazyMonitor(c.Path, func() (*pb.Checkpoint, error) { return f.folderOf(c) })
+			m.monitor = checkpoint.NewLazyMonitor(c.Path, func() (*pb.Checkpoint, error) { return f.folderOf(c) })
 		}
 		f.monitors[c.Id], f.active = m, append(f.active, m)
 	}
-	m.lookedAt = time.Now()
-	return m.Monitor
+	return m
 }
 
 // checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
 func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
-	if f.disabled {
+	if f.storage == nil {
 		return checkpoint.ErrUnseen
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	return f.monitorOf(c).Check(ctx)
+	m := f.monitorOf(c)
+	if problem, isRecent := m.get(ctx, func() error { return f.storage.Files(m.monitor) }); isRecent {
+		return problem
+	}
+	return checkpoint.ErrUnfinished
 }
 
 // reported returns the last finding in the ledger. Without one the checkpoint counts as usable, since a host

@@ -1,25 +1,16 @@
 package server
 
 import (
-	"time"
+	"context"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/incident"
-	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // addIncident completes a status with what a supervisor says, and with the answers of package incident.
-func (s *server) addIncident(r *run, status *api.RunStatus) {
-	if folder := status.Folder; !s.NoFileChecks {
-		status.Supervision, _ = s.supervisionLooks.await(r.name, time.Now().Add(lookTimeout), func() any {
-			if label, _ := identity.ReadLabel(folder); label.Run != r.name {
-				return nil
-			}
-			return notes.ReadSupervision(folder)
-		}).(*api.Supervision)
-	}
+func (s *server) addIncident(ctx context.Context, r *run, status *api.RunStatus) {
+	status.Supervision = s.folders.supervision(ctx, status.Folder, r.name)
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	incident.Tell(status, r.newestFault(status))

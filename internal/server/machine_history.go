@@ -125,10 +125,10 @@ func (s *server) Verdict(ctx context.Context, request *api.VerdictRequest) (*api
 		shown, recorded := r.verdicts, r.judge.Verdicts()
 		r.entries.RUnlock()
 		if i := slices.IndexFunc(shown, func(v *api.Verdict) bool { return v.Id == request.Id }); i >= 0 {
-			s.inherit(r)
+			s.inherit(ctx, r)
 			return &api.VerdictResponse{
 				Stale: stale || s.mayMissEvidence(), Verdict: s.machines.markRepaired(shown[i : i+1])[0], Claims: recorded[i].Claims, Folder: r.describe().Folder,
-				Doubtful: r.doubtful(),
+				Doubtful: r.doubtful(ctx),
 			}, nil
 		}
 	}

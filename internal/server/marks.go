@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/zeebo/xxh3"
@@ -30,6 +29,7 @@ func (s *server) Vet(ctx context.Context, request *api.VetRequest) (*api.VetResp
 	if len(request.Noted) > api.MaxUnusable {
 		return nil, invalid(fmt.Errorf("a request may have at most %d notes", api.MaxUnusable))
 	}
+	ctx, seen := withView(ctx, newView())
 	var r *run
 	var stale bool
 	var err error
@@ -53,7 +53,7 @@ func (s *server) Vet(ctx context.Context, request *api.VetRequest) (*api.VetResp
 		if mark.Disputed {
 			response.State.Disputed, response.State.Problem, response.State.Doubt = true, mark.Explain(), ""
 		}
-		response.Stale = stale || s.mayMissEvidence()
+		response.Stale = stale || s.mayMissEvidence() || seen.awaits.Load() // The job reads the folders too.
 	}
 	return response, nil
 }
@@ -92,17 +92,11 @@ func (r *run) newestMark() string {
 }
 
 // heedMarks takes back a status's offers if this node sees that the ledger may have lost a mark.
-func (s *server) heedMarks(r *run, status *api.RunStatus) {
-	if s.NoFileChecks || status.Resume == nil && status.Unproved == nil {
-		return
-	}
-	offers := &api.RunStatus{Folder: status.Folder, FullName: status.FullName, Resume: status.Resume, Unproved: status.Unproved}
-	key := r.name + "\x00" + offers.Resume.GetPath() + "\x00" + offers.Unproved.GetCheckpoint().GetPath()
-	heeded, _ := s.noteLooks.await(key, time.Now().Add(lookTimeout), func() any {
-		notes.HeedMarks(offers, func() *api.Held { return s.heldOf(r) })
-		return offers
-	}).(*api.RunStatus)
-	if heeded.GetLacks() != "" {
-		status.Resume, status.Unproved, status.Lacks = heeded.Resume, heeded.Unproved, heeded.Lacks
-	}
+func (s *server) heedMarks(ctx context.Context, r *run, status *api.RunStatus) {
+	notes.HeedLosses(status, func(c *api.CheckpointStatus) string {
+		if c.GetStep() == 0 {
+			return ""
+		}
+		return s.folders.loss(ctx, status.Folder, status.FullName, c.Attempt, func() *api.Held { return s.heldOf(r) })
+	})
 }

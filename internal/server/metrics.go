@@ -84,7 +84,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		if a := r.Recoverable; a != nil {
 			run.flag("run_unrecoverable", "A supervised job would need a person after a naming: it has no spare, or is too long to recover without replays.", a.Headline == incident.NotRecoverable)
 		}
-		if status.Stale || s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
+		if status.Stale || r.Stale || s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
 			continue
 		}
 		if c := r.Resume; c != nil {
@@ -101,7 +101,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 }
 
 func (s *server) trainsOnWithdrawn(fullName string) bool {
-	r, _ := s.resolve(fullName)
+	r, _ := s.resolve(s.alive, fullName)
 	if r == nil {
 		return false
 	}

@@ -2,21 +2,16 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
-	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
-
-// lookTimeout bounds a look at a run's folder. Storage may hang, so a folder that takes longer counts as one
-// that this node cannot see.
-const lookTimeout = 300 * time.Millisecond
 
 // checkAsked validates the name of a run in a query: NAME, NAME@ID, or NAME@ for a run that has no ID.
 func checkAsked(run string) error {
@@ -28,7 +23,7 @@ func checkAsked(run string) error {
 
 // resolve finds the run that a name in a query refers to. It returns nil if the ledger has no such run, and
 // an error if the name is ambiguous.
-func (s *server) resolve(asked string) (*run, error) {
+func (s *server) resolve(ctx context.Context, asked string) (*run, error) {
 	if identity.HasID(asked) {
 		if r := s.findRun(strings.TrimSuffix(asked, "@")); r != nil && r.entries.end().Seq > 0 {
 			return r, nil
@@ -42,7 +37,7 @@ func (s *server) resolve(asked string) (*run, error) {
 	case 1:
 		return runs[0], nil
 	}
-	meant, _ := s.choose(runs)
+	meant, _ := s.choose(ctx, runs)
 	if len(meant) > 1 {
 		return nil, identity.Ambiguous(meant)
 	}
@@ -82,55 +77,29 @@ func (s *server) runsNamed(name string) []*run {
 }
 
 // choose applies identity.Choose to runs that share a name.
-func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
+func (s *server) choose(ctx context.Context, runs []*run) (meant, replaced []*api.Namesake) {
 	var namesakes []*api.Namesake
 	for _, r := range runs {
 		namesakes = append(namesakes, r.describe())
 	}
 	slices.SortFunc(namesakes, func(a, b *api.Namesake) int { return cmp.Compare(a.Run, b.Run) })
-	deadline := time.Now().Add(lookTimeout)
-	return identity.Choose(namesakes, func(folder string) identity.FolderState { return s.look(folder, deadline) })
-}
-
-// look reads a run's folder. It gives up at the deadline, since the storage may hang.
-func (s *server) look(folder string, deadline time.Time) identity.FolderState {
-	if s.NoFileChecks || time.Now().After(deadline) {
-		return identity.FolderState{}
-	}
-	seen, _ := s.looks.await(folder, deadline, func() any { return identity.Look(folder) }).(identity.FolderState)
-	return seen
+	ctx, _ = withView(ctx, viewIn(ctx).ofAnotherRun()) // A folder that is not seen leaves the name ambiguous.
+	return identity.Choose(namesakes, func(folder string) identity.FolderState { return s.folders.label(ctx, folder) })
 }
 
 // newestLaunch returns the attempt of a run's newest start and the first one of its training, if that can matter. The
 // run's folder has them from the start's first moment. Without it, the newest report says.
-func (s *server) newestLaunch(r *run) (attempt, trainingBegan uint32) {
+func (s *server) newestLaunch(ctx context.Context, r *run) (attempt, trainingBegan uint32) {
 	if !r.beganAgain() {
 		return 0, 0
 	}
-	if attempt, trainingBegan = s.notedLaunch(r); attempt > 0 {
+	if attempt, trainingBegan = s.folders.launch(ctx, r.describe().Folder, r.name); attempt > 0 {
 		return attempt, trainingBegan
 	}
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	reported := r.judge.Progress()
 	return reported.Attempt, reported.TrainingBegan()
-}
-
-// notedLaunch returns zeros if this node cannot see the run's folder.
-func (s *server) notedLaunch(r *run) (attempt, trainingBegan uint32) {
-	if s.NoFileChecks {
-		return 0, 0
-	}
-	folder := r.describe().Folder
-	read := func() any {
-		var noted [2]uint32
-		if label, _ := identity.ReadLabel(folder); label.Run == r.name {
-			noted[0], noted[1], _ = notes.ReadNewestLaunch(folder)
-		}
-		return noted
-	}
-	noted, _ := s.launchLooks.await(r.name, time.Now().Add(lookTimeout), read).([2]uint32)
-	return noted[0], noted[1]
 }
 
 // describe returns what tells a run from others of the same name.
@@ -152,7 +121,7 @@ func (r *run) describe() *api.Namesake {
 
 // labels returns, by full name, the shortest name that refers to each of the runs. It leaves out a run whose
 // folder was deleted and whose name now belongs to another run.
-func (s *server) labels(runs []*run) map[string]string {
+func (s *server) labels(ctx context.Context, runs []*run) map[string]string {
 	labels, done := map[string]string{}, map[string]bool{}
 	for _, r := range runs {
 		name := identity.Name(r.name)
@@ -168,7 +137,7 @@ func (s *server) labels(runs []*run) map[string]string {
 		for _, each := range namesakes {
 			labels[each.name] = identity.Exact(each.name)
 		}
-		meant, replaced := s.choose(namesakes)
+		meant, replaced := s.choose(ctx, namesakes)
 		for _, n := range replaced {
 			delete(labels, n.Run)
 		}

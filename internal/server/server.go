@@ -32,6 +32,8 @@ type Config struct {
 	// NoFileChecks stops the node from reading checkpoints, because they are too large or because their paths
 	// mean something else on its machine. It then relies on what agents report.
 	NoFileChecks bool
+	// Storage is where it reads them otherwise. Nil means the file system.
+	Storage Storage
 	// Credential turns on TLS and roles. It may be nil.
 	Credential *credential.Credential
 	// Listen is the address as the operator gave it. Without TLS, it is one of the few names that the node answers to.
@@ -51,25 +53,22 @@ type server struct {
 	Config
 	ledger *ledger.Ledger
 	// alive is cancelled when the node stops. Work that outlasts a request runs under it.
-	alive            context.Context
-	leader           atomic.Pointer[leader]
-	followed         atomic.Pointer[followed]
-	lagging          chan struct{} // wakes follow when a read is waiting for it
-	watchers         atomic.Int32
-	machines         machines
-	successors       successors
-	hookSenders      []*hookSender
-	repairs          stream[*api.Repair]
-	revocations      revocations
-	looks            looks // shares concurrent looks at a run's folder
-	noteLooks        looks // likewise at its notes
-	launchLooks      looks // and at its newest start
-	supervisionLooks looks // and at its supervisor's note
-	forwards         forwardLimiter
-	decoder          decoder
-	lists            lists
-	admission        *admission
-	shedCalls        atomic.Uint64
+	alive       context.Context
+	leader      atomic.Pointer[leader]
+	followed    atomic.Pointer[followed]
+	lagging     chan struct{} // wakes follow when a read is waiting for it
+	watchers    atomic.Int32
+	machines    machines
+	successors  successors
+	hookSenders []*hookSender
+	repairs     stream[*api.Repair]
+	revocations revocations
+	folders     folders
+	forwards    forwardLimiter
+	decoder     decoder
+	lists       lists
+	admission   *admission
+	shedCalls   atomic.Uint64
 
 	agreedRules    atomic.Uint32 // that every node has been seen to know
 	inheritRounds  atomic.Uint64 // numbers the calls of inherit
@@ -86,6 +85,9 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group, ctx := errgroup.WithContext(ctx)
 	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}, namesakes: map[string][]*run{}}
+	if !s.NoFileChecks {
+		s.folders.storage = cmp.Or[Storage](s.Storage, FileSystem{})
+	}
 	s.admission = newAdmission(runtime.GOMAXPROCS(0))
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setLeader(ledger.Peer{})

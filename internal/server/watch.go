@@ -38,7 +38,7 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 	var due *api.WatchResponse // a heartbeat, which waits for the entries that its barrier has brought
 	for cursor := request.After; ; {
 		followed := s.followed.Load()
-		r, err := s.resolve(request.Run)
+		r, err := s.resolve(ctx, request.Run)
 		if err != nil {
 			return err
 		}
