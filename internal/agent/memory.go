@@ -32,16 +32,17 @@ type Memory struct {
 	shipper    *shipper
 	onFeedback func(*pb.Feedback)
 
-	mu      sync.Mutex
-	records map[string][][]byte
-	added   int
-	aside   uint32
+	mu       sync.Mutex
+	records  map[string][][]byte
+	progress map[string]bool // those of the records that are reports without a checkpoint
+	added    int
+	aside    uint32
 }
 
 // NewMemory returns an agent for the run with the given full name and membership. id identifies the agent to
 // the service, and onFeedback is called whenever the feedback changes. It sends nothing until Ship is called.
 func NewMemory(run string, membership *pb.Membership, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
-	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}}
+	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}, progress: map[string]bool{}}
 	a := &agent{Config: Config{Service: service, Log: slog.New(slog.DiscardHandler)}, id: id}
 	m.shipper = &shipper{agent: a, spool: m, run: run, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
 	m.shipper.membership.Store(membership)
@@ -65,7 +66,9 @@ func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name
 	}
 	m.added++
 	name = strconv.Itoa(m.added)
-	m.records[name] = parts
+	if m.records[name] = parts; progress {
+		m.progress[name] = true
+	}
 	m.shipper.add(name, "", senders(reportOfHosts), progress, slices.ContainsFunc(parts, api.Accuses))
 	return name
 }
@@ -78,6 +81,14 @@ func (m *Memory) Wipe() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	clear(m.records)
+	clear(m.progress)
+}
+
+// Waiting counts the records, but for reports without a checkpoint.
+func (m *Memory) Waiting() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.records) - len(m.progress)
 }
 
 func (m *Memory) read(name string) (run string, body []byte, ok bool) {
@@ -91,12 +102,14 @@ func (m *Memory) remove(name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.records, name)
+	delete(m.progress, name)
 }
 
 func (m *Memory) setAside(name, _ string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.records, name)
+	delete(m.progress, name)
 	m.aside++
 }
 

@@ -119,7 +119,7 @@ func (j *Job) prune() {
 // returns the lines that a trainer would have printed. slots are the numbers of the job's hosts. The next
 // Step goes on from there. Only the newest checkpoints get files.
 func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) (lines []history.Record, err error) {
-	const perCall, reporters = 48, 3
+	const perCall = 48
 	j.lineage = j.startLineage()
 	j.assignSlots(slots)
 	j.attempts, j.rescuedStep = 1, -windowSteps

@@ -183,6 +183,14 @@ func (f *Fleet) Load() *Load {
 	return l
 }
 
+// Waiting returns how many records were last said to be in the spools, not counting reports of progress.
+func (f *Fleet) Waiting() (records int) {
+	for _, s := range f.shards {
+		records += s.status.Load().Waiting
+	}
+	return records
+}
+
 func (s *shard) send(o command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -72,6 +72,7 @@ type command struct {
 type status struct {
 	Late                            time.Duration
 	Calls, SentBytes, ReceivedBytes int64
+	Waiting                         int                     // Records in the spools, but for reports of progress.
 	Feedback                        map[string]*pb.Feedback // What has changed at each run's h0.
 }
 
@@ -241,8 +242,12 @@ func (p *hosts) report(ctx context.Context, out io.Writer) {
 	encoder := json.NewEncoder(out)
 	for due := time.Now(); process.Sleep(ctx, time.Until(due)); due = time.Now().Add(statusPeriod) {
 		var now status
+		late, waiting := time.Since(due), 0
+		for _, h := range p.all { // All were created before this began.
+			waiting += h.Waiting()
+		}
 		p.update(func(s *status) {
-			s.Late = max(s.Late, time.Since(due))
+			s.Late, s.Waiting = max(s.Late, late), waiting
 			now, s.Feedback = *s, nil
 		})
 		if encoder.Encode(now) != nil {

@@ -142,7 +142,9 @@ func (j *Job) claim(file *caseFile, c chip, replay bool) *pb.Claim {
 }
 
 func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
-	j.spool([]int{c.host}, c.index, &pb.Evidence{Body: &pb.Evidence_Claim{Claim: claim}})
+	if !j.isPyTorch() {
+		j.spool([]int{c.host}, c.index, &pb.Evidence{Body: &pb.Evidence_Claim{Claim: claim}})
+	}
 }
 
 // chooseWitnesses picks healthy chips, each on a different host.
@@ -190,6 +192,9 @@ func (j *Job) closeCase(file *caseFile) {
 	}
 	if len(file.witnesses) < 2 && len(file.accused) > 0 {
 		file.Note, file.Suspects = "too few hosts to be witnesses", []*pb.Chip{file.accused[0].of(j.ID)}
+	}
+	if j.isPyTorch() {
+		j.castDoubts(file)
 	}
 	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: file.CaseFile}})
 }

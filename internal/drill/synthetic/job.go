@@ -6,7 +6,8 @@
 // says nothing about detection.
 //
 // job.go takes the steps, with launch.go for its lists of chips, checkpoints.go for what it saves, faults.go for the
-// injections, and inquest.go and links.go for the evidence that follows. fleet.go controls the processes, and hosts.go is one of them.
+// injections, and inquest.go and links.go for the evidence that follows. pytorch.go adds what a PyTorch job sends, and
+// restarts.go plays a long history. fleet.go controls the processes, and hosts.go is one of them.
 package synthetic
 
 import (
@@ -54,9 +55,12 @@ type Job struct {
 	rng        *rand.Rand
 	feedback   atomic.Pointer[pb.Feedback]
 
-	slots  []int       // Host numbers.
-	slotOf map[int]int // By host number.
+	slots  []int          // Host numbers.
+	slotOf map[int]int    // By host number.
+	joined map[int]member // By host number.
 	launch *launch
+	// direct, if set, gets what would be spooled.
+	direct func(hosts []int, chip int, e *pb.Evidence)
 	due    time.Time
 	began  time.Time
 	beatAt time.Time // when the next heartbeat is due
@@ -71,12 +75,18 @@ type Job struct {
 	linksOf      map[linkEnd]int        // How many it has had in all.
 }
 
+// member is a host that has been in the job.
+type member struct {
+	attempt uint32 // its first
+	ids     []byte // of its chips, as a launch lists them
+}
+
 // NewJob returns the job for a run of scenario s, with its checkpoints in folder, and adds its hosts to the
 // fleet.
 func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
 	j := &Job{
 		Run: run, folder: folder, fleet: fleet, rng: s.Rand("witnesses " + run.ID),
-		accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
+		joined: map[int]member{}, accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
 		faults: newFaults(s.Plan(run), s.Rand("injector "+run.ID).Uint64()),
 	}
 	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}
@@ -142,7 +152,13 @@ func (j *Job) Join(slots []int) error {
 func (j *Job) assignSlots(slots []int) {
 	j.slots, j.slotOf = slots, make(map[int]int, len(slots))
 	for slot, host := range slots {
-		j.slotOf[host] = slot
+		if j.slotOf[host] = slot; j.joined[host].ids == nil {
+			var ids []byte
+			for index := range j.WorkersPerHost {
+				ids = append(ids, chip{host, index}.id(j.ID)...)
+			}
+			j.joined[host] = member{j.attempts + 1, ids}
+		}
 	}
 	j.launch = j.newLaunch()
 }
@@ -158,6 +174,9 @@ func (j *Job) beginAttempt() {
 	l, line := j.lineage, history.Record{Kind: "attempt", FromStep: j.step()}
 	if l.Attempt > 0 {
 		line.FromAttempt = new(int(l.Attempt))
+		if len(l.Ancestors) >= maxAncestors-1 {
+			l.FirstAttempt = cmp.Or(l.FirstAttempt, l.Ancestors[0].Attempt)
+		}
 		l.Ancestors = append(l.Ancestors[max(0, len(l.Ancestors)+1-maxAncestors):], &pb.Point{Attempt: l.Attempt, Step: l.Step})
 	}
 	j.attempts++
@@ -223,7 +242,9 @@ func (j *Job) advance(step int, spoiled bool) {
 	}
 	l.Step = uint32(step)
 	l.State = digest(orDefault(j.ModelSeed, 0), step, l.FirstBad.GetAttempt(), l.FirstBad.GetStep())
-	l.Digest = digest(l.Digest, l.State)
+	if l.Digest = digest(l.Digest, l.State); j.isPyTorch() {
+		j.screen()
+	}
 }
 
 // Finish reports the last step.
@@ -251,7 +272,14 @@ func (j *Job) spoolEnd() {
 func (j *Job) spool(hosts []int, chip int, e *pb.Evidence) {
 	if j.Audit != "off" {
 		e.Run, e.Membership, e.WrittenS, e.Format = j.fullName, j.membership, nowS(), version.Evidence
-		j.fleet.spool(j, hosts, chip, e)
+		if j.isPyTorch() && e.GetReport() != nil {
+			e.Log = logState
+		}
+		if j.direct != nil {
+			j.direct(hosts, chip, e)
+		} else {
+			j.fleet.spool(j, hosts, chip, e)
+		}
 	}
 }
 

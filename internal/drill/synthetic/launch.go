@@ -14,6 +14,7 @@ import (
 
 // The library's own constants.
 const (
+	chipIDBytes     = 16
 	chipsPerPart    = 1024
 	maxChipsPerPart = 16384
 )
@@ -41,9 +42,14 @@ func (j *Job) newLaunch() *launch {
 	chips := len(j.slots) * j.WorkersPerHost
 	l := &launch{Parts: make([][]byte, min((chips+chipsPerPart-1)/chipsPerPart, len(j.slots))), SlotOf: j.slotOf, WorkersPerHost: j.WorkersPerHost}
 	l.Head, _ = proto.Marshal(head)
-	for rank := range min(chips, maxChipsPerPart*len(l.Parts)) {
-		part := &l.Parts[rank%len(l.Parts)]
-		*part = append(*part, chip{j.slots[rank/j.WorkersPerHost], rank % j.WorkersPerHost}.id(j.ID)...)
+	for slot, host := range j.slots {
+		ids := j.joined[host].ids
+		for index := range j.WorkersPerHost {
+			if rank := slot*j.WorkersPerHost + index; rank < maxChipsPerPart*len(l.Parts) {
+				part := &l.Parts[rank%len(l.Parts)]
+				*part = append(slices.Grow(*part, max(0, chipIDBytes*chipsPerPart-len(*part))), ids[index*chipIDBytes:][:chipIDBytes]...)
+			}
+		}
 	}
 	return l
 }
