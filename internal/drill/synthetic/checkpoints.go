@@ -44,6 +44,9 @@ func (j *Job) checkpointIfDue() (due bool, err error) {
 	return true, j.checkpoint(false)
 }
 
+// Checkpoint has all hosts save and report one now.
+func (j *Job) Checkpoint() error { return j.checkpoint(false) }
+
 func (j *Job) checkpoint(rescue bool) error {
 	c, err := j.save(true)
 	if err != nil {

@@ -44,6 +44,12 @@ func newFaults(plan []scenario.Corruption, seed uint64) *faults {
 	return f
 }
 
+// Corrupt makes a chip's gradient wrong in the next step.
+func (j *Job) Corrupt(chip string) {
+	c := &scenario.Corruption{Chips: []string{chip}, Output: "weight_grad", During: []string{"train"}}
+	j.faults.oneOffs[j.step()+1] = append(j.faults.oneOffs[j.step()+1], c)
+}
+
 // at returns the corruptions that fire in a step.
 func (f *faults) at(step int) []*scenario.Corruption {
 	due := slices.Clone(f.oneOffs[step])
