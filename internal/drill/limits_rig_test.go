@@ -204,10 +204,11 @@ func (r *rig) read(ctx context.Context) {
 }
 
 // saveUnder has every job save while a fault of the service begins. Once that returns, the first and the last job have a
-// chip err in each of some steps. It returns how long the spools then took to drain, and the slowest verdict.
-func (r *rig) saveUnder(fault func(save func()), errors int) (drained, slowest time.Duration) {
+// chip err in each of some steps, and atFirst runs just before the first one's evidence is spooled. It returns how long the spools then took to drain, and the slowest verdict.
+func (r *rig) saveUnder(fault func(save func()), errors int, atFirst func()) (drained, slowest time.Duration) {
 	ctx, end := context.WithCancel(r.Context())
-	var jobs, verdicts sync.WaitGroup
+	var jobs, saves, verdicts sync.WaitGroup
+	atFirst = sync.OnceFunc(atFirst)
 	var mu sync.Mutex
 	waits, saved, erring := map[string]time.Duration{}, make([]string, len(r.jobs)), make(chan struct{})
 	verdicts.Add(errors * min(2, len(r.jobs)))
@@ -217,6 +218,7 @@ func (r *rig) saveUnder(fault func(save func()), errors int) (drained, slowest t
 			if serial := j.ID + "/" + chip; line.Kind == "checkpoint" {
 				saved[i] = line.Path
 			} else if line.Kind == "alarm" {
+				atFirst()
 				go func() {
 					defer verdicts.Done()
 					wait := r.until(serial+" is named", func() bool { return ctx.Err() != nil || r.isNamed(serial) })
@@ -228,6 +230,7 @@ func (r *rig) saveUnder(fault func(save func()), errors int) (drained, slowest t
 		}
 		j.Wake()
 		err := j.Checkpoint()
+		saves.Done()
 		for left := errors; err == nil; {
 			select {
 			case <-erring:
@@ -248,12 +251,13 @@ func (r *rig) saveUnder(fault func(save func()), errors int) (drained, slowest t
 	jobs.Go(func() { r.read(ctx) })
 	fault(func() {
 		for i, j := range r.jobs {
+			saves.Add(1)
 			jobs.Go(func() { train(j, i) })
 		}
-		r.until("the reports are spooled", func() bool { return r.fleet.Waiting() > 0 || ctx.Err() != nil })
+		saves.Wait()
 	})
 	close(erring)
-	drained = r.until("the spools drain", func() bool { return r.fleet.Waiting() == 0 || ctx.Err() != nil })
+	drained = r.until("the spools drain", func() bool { return r.fleet.IsDrained() || ctx.Err() != nil })
 	allNamed := make(chan struct{})
 	go func() { verdicts.Wait(); close(allNamed) }()
 	select {

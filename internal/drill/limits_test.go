@@ -75,7 +75,7 @@ func TestLimitsOfFiftyRunsAfterAnOutage(t *testing.T) {
 			}
 			save()
 			time.Sleep(sized(12*time.Second, time.Second))
-		}, sized(10, 2))
+		}, sized(10, 2), func() {})
 		r.record("the spools drain, s", drained.Seconds(), 30)
 		r.record("the slowest verdict, s", slowest.Seconds(), 3)
 	}
@@ -88,11 +88,9 @@ func TestLimitsOfAMillionChipsWithTheLeaderPaused(t *testing.T) {
 	r.startHosts()
 	for trial := range sized(trials, 1) + 1 {
 		leader, before := r.cluster.nodes[r.leader()], r.ledgerMiB()
-		_, slowest := r.saveUnder(func(save func()) {
-			save()
-			time.Sleep(sized(2*time.Second, 0))
+		_, slowest := r.saveUnder(func(save func()) { save() }, sized(12, 2), func() {
 			time.AfterFunc(sized(10*time.Second, 2*time.Second), leader.Freeze())
-		}, sized(12, 2))
+		})
 		r.record("the slowest verdict, s", slowest.Seconds(), 3)
 		if grown := r.ledgerMiB() - before; trial > 0 { // The first also lists the start's chips.
 			if r.record("what a checkpoint and the verdicts add to the ledger, MiB", grown, 1); grown > 1 {

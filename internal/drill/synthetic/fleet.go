@@ -66,7 +66,8 @@ func (s sent) launchIfListed() *launch {
 // shard is one process of the fleet.
 type shard struct {
 	process.Program
-	status atomic.Pointer[status]
+	status  atomic.Pointer[status]
+	spooled atomic.Int64 // as status.Taken counts
 
 	mu       sync.Mutex
 	commands *gob.Encoder
@@ -183,17 +184,20 @@ func (f *Fleet) Load() *Load {
 	return l
 }
 
-// Waiting returns how many records were last said to be in the spools, not counting reports of progress.
-func (f *Fleet) Waiting() (records int) {
-	for _, s := range f.shards {
-		records += s.status.Load().Waiting
-	}
-	return records
+// IsDrained reports whether all that the jobs have spooled is settled, but for reports of progress.
+func (f *Fleet) IsDrained() bool {
+	return !slices.ContainsFunc(f.shards, func(s *shard) bool {
+		last := s.status.Load()
+		return last.Waiting > 0 || last.Taken < s.spooled.Load()
+	})
 }
 
 func (s *shard) send(o command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if o.Do == spool && !o.Progress {
+		s.spooled.Add(1)
+	}
 	_ = s.commands.Encode(o) // If the process has ended, the run is void.
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -72,8 +73,9 @@ type command struct {
 type status struct {
 	Late                            time.Duration
 	Calls, SentBytes, ReceivedBytes int64
-	Waiting                         int                     // Records in the spools, but for reports of progress.
-	Feedback                        map[string]*pb.Feedback // What has changed at each run's h0.
+	// Waiting are the records in the spools once Taken commands had brought any. Reports of progress count in neither.
+	Waiting, Taken int64
+	Feedback       map[string]*pb.Feedback // What has changed at each run's h0.
 }
 
 const statusPeriod = 100 * time.Millisecond
@@ -88,6 +90,7 @@ type hosts struct {
 	network *network.Network
 	all     map[hostKey]*host
 	heals   map[int64]func()
+	taken   atomic.Int64
 
 	mu     sync.Mutex
 	status status
@@ -133,6 +136,9 @@ func Serve(ctx context.Context, commands io.Reader, statuses io.Writer) error {
 		}
 		if o.Do == spool {
 			p.update(func(s *status) { s.Late = max(s.Late, time.Since(o.At)) })
+		}
+		if o.Do == spool && !o.Progress {
+			p.taken.Add(1)
 		}
 	}
 }
@@ -242,12 +248,12 @@ func (p *hosts) report(ctx context.Context, out io.Writer) {
 	encoder := json.NewEncoder(out)
 	for due := time.Now(); process.Sleep(ctx, time.Until(due)); due = time.Now().Add(statusPeriod) {
 		var now status
-		late, waiting := time.Since(due), 0
+		late, taken, waiting := time.Since(due), p.taken.Load(), 0
 		for _, h := range p.all { // All were created before this began.
 			waiting += h.Waiting()
 		}
 		p.update(func(s *status) {
-			s.Late, s.Waiting = max(s.Late, late), waiting
+			s.Late, s.Taken, s.Waiting = max(s.Late, late), taken, int64(waiting)
 			now, s.Feedback = *s, nil
 		})
 		if encoder.Encode(now) != nil {
