@@ -13,7 +13,7 @@ VARIABLES = (
     "DETERMINISTIC",
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
-    *("BUDGET", "REPLAY_LOG", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER"),
+    *("BUDGET", "REPLAY_LOG", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER", "REPLAY_LOG_SPACE"),
 )
 #: Other words that people use for some of them.
 _SYNONYMS = {

@@ -138,6 +138,28 @@ def test_a_log_whose_thread_is_stuck_is_behind_and_then_catches_up(tmp_path):
     assert not writer.is_behind()
 
 
+def test_the_log_takes_the_share_of_the_space_that_it_is_given(tmp_path):
+    state = state_of(run(tmp_path, waiting_for_the_writer, replay_log_space=1e-12))
+    assert "too little free space" in state["reason"]
+    assert "reaches back 0 steps" in state["size"] and "REPLAY_LOG_SPACE" in state["size"]
+
+
+def job_that_notes_syncs(me):
+    def sync(writer, real=log_writer.LogWriter._sync):
+        real(writer)
+        synced.add(writer._last_step)
+
+    synced = set()
+    with patch.object(log_writer.LogWriter, "_sync", sync):
+        job(me, "ddp", 9)
+        me.audit.close()
+    assert synced >= {4, 8}
+
+
+def test_the_log_is_synced_with_each_checkpoint(tmp_path):
+    assert not run(tmp_path, job_that_notes_syncs).error
+
+
 def job_with_own_sums(me):
     model = mlp()
 

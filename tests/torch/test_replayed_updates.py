@@ -93,7 +93,9 @@ def job(me, kind, operator, faulty_step=3, count=3):
         if "factor" in kind:
             local(next(model.parameters()).grad).mul_(factor)
         if kind == "numpy" and NOW["step"] == faulty_step:
-            local(next(model.parameters()).grad).numpy()[0] *= 2
+            first, second, *_ = (local(each.grad) for each in model.parameters())
+            first.mul_(2)  # The two share their storage.
+            second.numpy()[0] *= 2
         optimizer.step()
         for average in extra.values():
             average.update()

@@ -27,6 +27,9 @@ _LEAST_S = 0.002
 #: By the bytes of a weight: the share of those that its change in a step packs to.
 _PACKS_TO = {2: 3 / 16, 4: 19 / 32}
 _TURN_ON = "REPLAYAUDIT_REPLAY_LOG=1 turns it on"
+#: A look back replays up to so many steps before a chip's first known error.
+_WANTED_STEPS = 20_000
+_MORE_SPACE = f"; a look back may need {_WANTED_STEPS:,}, so raise REPLAYAUDIT_REPLAY_LOG_SPACE"
 
 
 class Sizes(NamedTuple):
@@ -101,7 +104,7 @@ class Forecast(NamedTuple):
         return (
             f"by its sizes it takes {_amount(self.step_bytes)} a step, or up to "
             f"{_amount(self.bytes_per_s)}/s, and reaches back {steps:,} steps in "
-            f"{_amount(steps * self.step_bytes)}"
+            f"{_amount(steps * self.step_bytes)}{_MORE_SPACE * (steps < _WANTED_STEPS)}"
         )
 
 

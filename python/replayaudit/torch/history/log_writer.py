@@ -25,9 +25,6 @@ from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame, Volume, checksum
 
 KEPT_STEPS = 25_000
-#: The log's share of the space that would be free without it. Steps in doubt may take as much
-#: again.
-SHARE_OF_SPACE = 0.1
 #: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
 VOLUME_STEPS, VOLUME_SHARE = 64 * STRETCH_STEPS, 1 / 8
 #: What may wait to be written: three steps, or more if they fit in this.
@@ -49,14 +46,14 @@ class Slice:
     parts: list[bytes] = field(default_factory=list)
 
 
-def room_at(folder: Path) -> float | None:
-    """What logs may take there, or None if the disk does not answer soon."""
+def free_bytes_at(folder: Path) -> float | None:
+    """None if the disk does not answer soon."""
     found: list[float] = []
 
     def look() -> None:
         with contextlib.suppress(OSError, StopIteration):
             there = next(each for each in (folder, *folder.parents) if each.exists())
-            found.append(SHARE_OF_SPACE * shutil.disk_usage(there).free)
+            found.append(shutil.disk_usage(there).free)
 
     (thread := threading.Thread(target=look, name="replayaudit log", daemon=True)).start()
     thread.join(_LOOKING_S)
@@ -90,6 +87,9 @@ class LogWriter:
         self._heading, self._width = heading, width
         self._seed = log_files.seed_of(key, launch, rank, heading)
         self.spare_bytes = 0
+        #: The log's share of the space that would be free without it. Steps in doubt may take as
+        #: much again, or half of the rest.
+        self.share = 0.1
         #: Gives the steps that a look back may need. It is called only before a file is pruned.
         self.in_doubt: Callable[[], Sequence[Stretch]] = tuple
         #: Why a step was last left out, or "".
@@ -139,6 +139,10 @@ class LogWriter:
         """Call it once that step is committed, and before the next one's `write`."""
         frame = Frame(step, 0, term, total, state, 0, 0, 0, 0)
         self._add(partial(self._write_update, frame, details), 0, 0)
+
+    def sync(self) -> None:
+        """For steps that a checkpoint covers. No look back could pass a gap in those."""
+        self._add(self._sync, 0, 0)
 
     def discard(self) -> None:
         """Has the thread delete this launch's files, and end."""
@@ -231,8 +235,12 @@ class LogWriter:
         self._file.flush()
         self._last_step, self.oldest_step = step, min(each.first_step for each in sizes)
         if time.monotonic() > self._synced_s + SYNC_S:
+            self._sync()
+
+    def _sync(self) -> None:
+        if self._file:
             os.fdatasync(self._file)
-            self._synced_s = time.monotonic()
+        self._synced_s = time.monotonic()
 
     def _is_full(self, step: int) -> bool:
         if not (self._file and self._sizes):
@@ -248,8 +256,9 @@ class LogWriter:
         if not self._file or time.monotonic() > self._looked_s + SPACE_S:
             log_files.rank_folder(self._log, self._rank).mkdir(parents=True, exist_ok=True)
             free_bytes = shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
-            self._room_bytes = int(self._room_in(free_bytes, SHARE_OF_SPACE) / self._ranks)
-            self._most_bytes = int(self._room_in(free_bytes, 2 * SHARE_OF_SPACE) / self._ranks)
+            self._room_bytes = int(self._room_in(free_bytes, self.share) / self._ranks)
+            most = min(2 * self.share, (1 + self.share) / 2)
+            self._most_bytes = int(self._room_in(free_bytes, most) / self._ranks)
             self._looked_s = time.monotonic()
         ends = dict(_last_steps(list(sizes)))
         is_old = min(ends.values(), default=step) <= step - KEPT_STEPS

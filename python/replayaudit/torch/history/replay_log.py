@@ -37,7 +37,7 @@ from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
 from replayaudit.torch.history.log_notes import TURNED_OFF, LogNotes
-from replayaudit.torch.history.log_writer import LogWriter, Slice, room_at
+from replayaudit.torch.history.log_writer import LogWriter, Slice, free_bytes_at
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
@@ -223,6 +223,10 @@ class ReplayLog:
             return self._updates.begin(writer, gradient.step, gradient.began)
         return LoggedUpdate()
 
+    def sync(self) -> None:
+        if self._writer:
+            self._writer.sync()
+
     def close(self) -> None:
         """Waits for the last steps to be written, since a look back begins with them."""
         if writer := self._writer or self._discarded:
@@ -376,13 +380,14 @@ class ReplayLog:
         else:
             who = world.key, launch, world.rank, world.group.size
             self._writer = LogWriter(self._folder, *who, heading, weights.width)
-        self._writer.in_doubt = self._in_doubt
+        self._writer.in_doubt, self._writer.share = self._in_doubt, settings.replay_log_space
 
     def _room_bytes(self) -> float | None:
         """What all ranks' logs may take. Only rank 0 looks, and takes other hosts for its like."""
         world = self._world
         disks = world.roster.host_count / 2 if self._settings.replay_log_disk else 1
-        return None if world.rank or (room := room_at(self._folder)) is None else room * disks
+        free_bytes = None if world.rank else free_bytes_at(self._folder)
+        return free_bytes and free_bytes * disks * self._settings.replay_log_space
 
     def _in_doubt(self) -> list[Stretch]:
         """The steps that are still to be replayed, by the service. The writer's thread calls it."""

@@ -46,6 +46,8 @@ class _Origin(Enum):
 
     #: The step's gradient, or state that other ranks have too. They must be as they were.
     HELD = auto()
+    #: The state that a replayer carries.
+    OWN = auto()
     #: Other ranks, or numbers of the host's, which ranks compare.
     CHECKED = auto()
     #: Something outside the update, such as a loss. A replayer follows where that goes.
@@ -67,6 +69,10 @@ class _Room:
     number: int | None = None
     lasts: bool = False
     is_written: bool = False
+    #: Whether it should have the flag that any writer clears (../screen/held.py), and whether that
+    #: has gone without a call that the tape has.
+    is_flagged: bool = True
+    is_exposed: bool = False
 
     def gaps(self, start: int, stop: int) -> list[Span]:
         found = []
@@ -110,9 +116,9 @@ class Tape:
         self.problem = ""
         #: Whether the optimizers have stepped. An evaluation may follow, which is left out.
         self.has_stepped = False
-        for each in (*held, *own.values()):
-            room = self._room(each)
-            room.origin, room.lasts = _Origin.HELD, True
+        for origin, tensors in (_Origin.OWN, own.values()), (_Origin.HELD, held):
+            for room in map(self._room, tensors):
+                room.origin, room.lasts = origin, True
         self._own = {name: self._view(each) for name, each in own.items()}
         if is_whole:
             self._give(list(own.values()), is_state=True)
@@ -147,6 +153,8 @@ class Tape:
             written = call.written()
             for each in written:
                 (room := self._room(each)).is_written = True
+                if room.origin is _Origin.HELD:
+                    room.is_flagged = internals.is_copy_on_write(each)
                 if "out" in call.kwargs:
                     room.add(*parcel.span_of(each))
             made = list(map(self._made, tensors_in(result)))
@@ -209,6 +217,8 @@ class Tape:
         wanted = []
         for each in tensors:
             room = self._room(each)
+            if room.origin is _Origin.HELD and room.is_flagged:
+                room.is_exposed |= not internals.is_copy_on_write(each)
             if (view := self._view(each, room)) in room.covered:
                 continue
             span = parcel.span_of(each)
@@ -229,11 +239,10 @@ class Tape:
         return True
 
     def _may_log(self, tensor: Tensor, room: _Room) -> bool:
-        is_held = room.origin is _Origin.HELD and not room.is_written
-        if is_held and not internals.is_copy_on_write(tensor):  # See held.py.
+        if room.is_exposed and room.origin is _Origin.HELD:
             self.problem = self.problem or "code that is not PyTorch's may write its gradients"
         is_large = room.origin is _Origin.OTHER and tensor.nbytes > MAX_OTHER_BYTES
-        return not (is_large or room.origin is _Origin.LOST)
+        return not (is_large or room.origin in (_Origin.LOST, _Origin.OWN))
 
     def _made(self, tensor: Tensor) -> int | None:
         """The number of a result's storage, if that is new."""

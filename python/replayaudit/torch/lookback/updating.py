@@ -4,6 +4,7 @@ It carries the rank's state from step to step, and takes it from the log only wh
 begins. That copy must have the fingerprints that the step before left, so that step answers for it.
 """
 
+import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -22,6 +23,9 @@ from replayaudit.torch.state.training import resolved
 #: How many other hosts' tapes are searched for a value from outside the update.
 _WITNESSES = 2
 _EITHER = "its chip erred there, or the script changes that out of the audit's sight"
+
+#: A value from outside the update: how many came before it, and its bytes.
+_Other = tuple[int, bytes]
 
 
 class _DoubtError(Exception):
@@ -83,7 +87,7 @@ class Updates:
         others = [r for r in log.peers_of(self._rank) if log.chip(r).host != host]
         for other in (others or [r for r in log.ranks if log.chip(r).host != host])[:_WITNESSES]:
             if "entries" in (theirs := log.update(other, step)):
-                player.unvouched -= set(_other_values(theirs, log.update_values(other, step)))
+                player.unvouched -= {*enumerate(_others_in(theirs, log.update_values(other, step)))}
         if player.unvouched:
             raise _DoubtError("used a tensor from outside it, which no other host had")
 
@@ -95,9 +99,10 @@ class _Player:
         self._tape, self._values, self._at, self._state = tape, values, 0, state
         self._storages: dict[int, UntypedStorage] = {}
         #: By storage: the values from outside the update that have gone into it.
-        self._behind: dict[int, set[bytes]] = {}
+        self._behind: dict[int, set[_Other]] = {}
+        self._others = itertools.count()
         #: Those that have gone into its results.
-        self.unvouched = set[bytes]()
+        self.unvouched = set[_Other]()
         self._sent = iter(tape["sent"])
 
     def play(self) -> dict[str, Tensor]:
@@ -138,7 +143,7 @@ class _Player:
             bytes_of(self._storage(number), start, stop).copy_(torch.from_numpy(values.copy()))
             self._at += stop - start
             if is_other:
-                self._behind.setdefault(number, set()).add(values.tobytes())
+                self._behind.setdefault(number, set()).add((next(self._others), values.tobytes()))
 
     def _give_state(self, places: list[Any]) -> None:
         self._give(places)
@@ -179,9 +184,9 @@ class _Player:
             for number in (each for each in targets if each is not None):
                 self._behind.setdefault(number, set()).update(behind)
 
-    def _behind_views(self, views: list[int]) -> set[bytes]:
+    def _behind_views(self, views: list[int]) -> set[_Other]:
         numbers = (self._tape["views"][each][0] for each in views)
-        return set[bytes]().union(*(self._behind.get(each, ()) for each in numbers))
+        return set[_Other]().union(*(self._behind.get(each, ()) for each in numbers))
 
 
 def _views_in(value: Any) -> Iterator[int]:
@@ -192,7 +197,7 @@ def _views_in(value: Any) -> Iterator[int]:
         yield value["tensor"]
 
 
-def _other_values(tape: dict[str, Any], values: bytes) -> Iterator[bytes]:
+def _others_in(tape: dict[str, Any], values: bytes) -> Iterator[bytes]:
     at = 0
     for _, places, *_ in (each for each in tape["entries"] if each[0] in ("give", "state")):
         for _, start, stop, is_other in places:
