@@ -18,6 +18,7 @@ nav:
   - Operate:
       - docs/operations.md
       - docs/recovery.md
+      - docs/delivery.md
       - docs/replay-log.md
       - docs/looking-back.md
       - docs/runbook.md

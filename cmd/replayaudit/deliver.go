@@ -23,6 +23,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/delivery"
 	"github.com/replayaudit/replayaudit/internal/drill"
+	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
@@ -134,7 +135,8 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 		return err
 	}
 	defer draft.Close()
-	c, remarks, err := d.makeModel(ctx, draft, folder, chosen)
+	made, err := d.makeModel(ctx, draft, folder, chosen)
+	c := &made.Certificate
 	for _, path := range d.added {
 		if err == nil {
 			err = draft.Add(c, path)
@@ -144,7 +146,7 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 		return err
 	}
 	c.Run, c.Attempt, c.Step, c.State, c.Graded = status.FullName, chosen.Attempt, chosen.Step, chosen.State, chosen.Time.AsTime()
-	c.Grade, c.Meaning = chosen.Grade.String(), "Every step that led to these weights was computed on two hosts, with the same bits."
+	c.Grade, c.Meaning = chosen.Grade.String(), "Other hosts have repeated all of the run's steps that led to these weights, bit for bit."
 	c.Release, c.Delivered = version.Release, time.Now().UTC().Truncate(time.Second)
 	if chosen.Grade != pb.Grade_clean {
 		c.Meaning = fmt.Sprintf("UNPROVED, and delivered with --accept: %s. These weights may hold an error that no check saw.", explainGrade(chosen))
@@ -163,7 +165,10 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 	if err != nil {
 		return err
 	}
-	for _, each := range remarks {
+	if err = exports.Add(folder, filepath.Join(draft.Out, delivery.CertificateName), made.Lineage); err != nil {
+		fmt.Fprintf(d.q.err, "If a doubt about this model comes later, it will get no mark: %v.\n", err)
+	}
+	for _, each := range made.Remarks {
 		fmt.Fprintln(d.q.err, each)
 	}
 	if d.q.json {
@@ -197,7 +202,7 @@ func (d deliverer) choose(ctx context.Context, folder string, quick bool) (*api.
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = d.whyNotFinal(folder, last, status.Runs[0]); err != nil {
+	if err = d.whyNotFinal(ctx, folder, last, status.Runs[0]); err != nil {
 		return nil, nil, err
 	}
 	unproved := chosen.Unproved
@@ -216,7 +221,7 @@ func (d deliverer) choose(ctx context.Context, folder string, quick bool) (*api.
 }
 
 // whyNotFinal returns an error unless the offer is of the step that was asked for, or else the end of the run.
-func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run *api.RunStatus) error {
+func (d deliverer) whyNotFinal(ctx context.Context, folder string, last *api.NewestCleanResponse, run *api.RunStatus) error {
 	const see = "'replayaudit checkpoints' lists the run's, with their grades"
 	if step := d.q.atStep; step != nil {
 		if !last.Available || last.Step != *step {
@@ -226,10 +231,11 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 	}
 	later, err := client.CheckpointsAfter(folder, client.Point{Attempt: last.Attempt, Step: last.Step})
 	later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= last.Step })
+	fault, unanswered := d.faultAfter(ctx, last, run)
 	why := ""
 	switch doubt := client.DoubtAhead(last); {
-	case err != nil:
-		return err
+	case err != nil || unanswered != nil:
+		return cmp.Or(unanswered, err)
 	case doubt != nil && !doubt.LeftBehind:
 		return fmt.Errorf("the run is in doubt at %s: %s.\n    %s", describeStep(doubt.Newest), doubt.Newest.Doubt, waysToEnd(doubt))
 	case run.Halted != "":
@@ -244,6 +250,8 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 		why = fmt.Sprintf("the checkpoint of %s cannot be used: %s", describeStep(last.Lost[0]), last.Lost[0].Problem)
 	case run.Activity.GetState() != pb.Activity_ended:
 		why = "the job has not said that it has ended"
+	case fault > 0:
+		why = fmt.Sprintf("the job stopped for a fault in step %d", fault)
 	case run.Step > last.Step:
 		why = fmt.Sprintf("the job came to step %d, and no checkpoint of that is on offer", run.Step)
 	case len(later) > 0:
@@ -255,6 +263,23 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 	}
 	return fmt.Errorf("%s may not be the run's final model: %s.\n    Let the job finish, or give --step %d to deliver that checkpoint all the same",
 		describeStep(last), why, last.Step)
+}
+
+// faultAfter returns the step of a fault that came after an offer, or 0. A job that stops says that it has ended.
+func (d deliverer) faultAfter(ctx context.Context, last *api.NewestCleanResponse, run *api.RunStatus) (step uint32, err error) {
+	all, err := client.AllVerdicts(ctx, d.run, askUpToDate(d.q, apiconnect.AuditClient.Verdicts))
+	note := func(attempt, at uint32) {
+		if attempt >= last.Attempt && at > last.Step {
+			step = at
+		}
+	}
+	for _, v := range all.GetVerdicts() {
+		note(v.Attempt, v.Step)
+	}
+	for _, c := range slices.Concat(run.Unresolved, run.Open) {
+		note(c.Work.GetAttempt(), c.Work.GetStep())
+	}
+	return step, err
 }
 
 // newestClean is the service's, but passes over the checkpoints after q.atStep, if that is set.
@@ -284,11 +309,17 @@ func waysToEnd(d *api.Doubtful) string {
 	return strings.TrimSpace(d.NoProof + " 'replayaudit status' says how the run can go on")
 }
 
-// makeModel has the library write the model's files, and returns a certificate that lists only those.
-func (d deliverer) makeModel(ctx context.Context, draft *delivery.Draft, folder string, chosen *api.NewestCleanResponse) (*delivery.Certificate, []string, error) {
+// model is what the library says of the files that it has written. Its certificate has only what is about those.
+type model struct {
+	delivery.Certificate
+	Lineage json.RawMessage
+	Remarks []string
+}
+
+func (d deliverer) makeModel(ctx context.Context, draft *delivery.Draft, folder string, chosen *api.NewestCleanResponse) (made model, err error) {
 	all, err := listCheckpoints(ctx, d.q, d.run, mostListed)
 	if err != nil {
-		return nil, nil, err
+		return made, err
 	}
 	var relatives []string // Oldest first, so that the original of a proved copy leads.
 	for _, c := range slices.Backward(all.Checkpoints) {
@@ -302,7 +333,7 @@ func (d deliverer) makeModel(ctx context.Context, draft *delivery.Draft, folder 
 	binary, _ := os.Executable()
 	python, err := drill.FindPython(binary)
 	if err != nil {
-		return nil, nil, err
+		return made, err
 	}
 	var said bytes.Buffer
 	module := exec.CommandContext(ctx, python, "-P", "-m", "replayaudit.torch.delivery")
@@ -310,14 +341,10 @@ func (d deliverer) makeModel(ctx context.Context, draft *delivery.Draft, folder 
 	module.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	printed, err := module.Output()
 	if strings.Contains(said.String(), "ModuleNotFoundError") {
-		return nil, nil, fmt.Errorf("%s lacks PyTorch or safetensors; run: pip install 'replayaudit[torch]'", python)
+		return made, fmt.Errorf("%s lacks PyTorch or safetensors; run: pip install 'replayaudit[torch]'", python)
 	} else if err != nil {
-		return nil, nil, errors.New(cmp.Or(strings.TrimSpace(said.String()), fmt.Sprintf("%s ended with %v", filepath.Base(python), err)))
-	}
-	var made struct {
-		delivery.Certificate
-		Remarks []string
+		return made, errors.New(cmp.Or(strings.TrimSpace(said.String()), fmt.Sprintf("%s ended with %v", filepath.Base(python), err)))
 	}
 	err = json.Unmarshal(printed, &made)
-	return &made.Certificate, made.Remarks, err
+	return made, err
 }

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/exports"
 )
 
 const (
@@ -91,6 +93,8 @@ func Check(folder string) (c *Certificate, digest string, err error) {
 			return err
 		case isHidden && entry.IsDir():
 			return fs.SkipDir
+		case name == exports.MarkName:
+			problems = append(problems, fmt.Errorf("its run has put it in doubt since; see %s", name))
 		case !isHidden && !entry.IsDir() && c.Files[name] == "" && name != CertificateName && name != SumsName:
 			problems = append(problems, fmt.Errorf("%q is not in the certificate", name))
 		}

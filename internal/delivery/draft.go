@@ -19,7 +19,7 @@ import (
 
 // Draft is a hidden folder beside a delivery's place. It gets its certificate last, and that place only once it is whole.
 type Draft struct {
-	Path, out string
+	Path, Out string
 	// Lock keeps a second delivery out. A process that writes into the draft must inherit it.
 	Lock *os.File
 }
@@ -33,7 +33,7 @@ func Begin(out string) (*Draft, error) {
 	if entries, unread := os.ReadDir(out); len(entries) > 0 || unread != nil && !errors.Is(unread, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is in use, and nothing is overwritten; give a new folder", out)
 	}
-	d := &Draft{Path: filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".partial"), out: out}
+	d := &Draft{Path: filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".partial"), Out: out}
 	if err = cmp.Or(err, os.MkdirAll(d.Path, 0o777)); err != nil {
 		return nil, err
 	}
@@ -120,10 +120,10 @@ func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest strin
 	if _, digest, err = Check(d.Path); err != nil {
 		return "", fmt.Errorf("what was written does not read back: %w", err)
 	}
-	if err = unix.Rename(d.Path, d.out); err != nil { // Unlike os.Rename, it replaces an empty folder.
-		return "", fmt.Errorf("cannot make %s: %w", d.out, err)
+	if err = unix.Rename(d.Path, d.Out); err != nil { // Unlike os.Rename, it replaces an empty folder.
+		return "", fmt.Errorf("cannot make %s: %w", d.Out, err)
 	}
-	return digest, sync(filepath.Dir(d.out))
+	return digest, sync(filepath.Dir(d.Out))
 }
 
 func syncAll(folder string) error {

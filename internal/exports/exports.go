@@ -4,6 +4,7 @@ package exports
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// markName is the name of a folder's mark, and ends that of a file's.
-	markName = "IN-DOUBT.txt"
+	// MarkName is the name of a folder's mark, and ends that of a file's.
+	MarkName = "IN-DOUBT.txt"
 	// keepMissing is how long an entry outlasts its export, which the job may be about to list under a new name.
 	keepMissing = time.Hour
 	mostRounds  = 8
@@ -38,17 +39,34 @@ type Export struct {
 
 // entry knows an export by the size and time of one file of its weights, which a renaming keeps. An old one has no File.
 type entry struct {
-	Mark      string
-	Lineage   json.RawMessage
-	File      string
-	Size      int64
-	WrittenNs int64 `json:"written_ns"`
+	Mark      string          `json:"mark"`
+	Lineage   json.RawMessage `json:"lineage"`
+	File      string          `json:"file"`
+	Size      int64           `json:"size"`
+	WrittenNs int64           `json:"written_ns"`
+}
+
+func listingOf(folder string) string { return filepath.Join(folder, "exports", "in-doubt") }
+
+// Add lists the folder that holds a file among a run's exports.
+func Add(folder, file string, lineage json.RawMessage) error {
+	info, err := os.Stat(file)
+	if err != nil {
+		return err
+	}
+	e := entry{filepath.Join(filepath.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
+	data, err := json.Marshal(e)
+	listed := filepath.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
+	if err = cmp.Or(err, os.MkdirAll(listingOf(folder), 0o777), os.WriteFile(listed+".tmp", data, 0o666)); err != nil {
+		return err
+	}
+	return os.Rename(listed+".tmp", listed)
 }
 
 // Settle makes the marks of a run's exports match their doubts: all, or those of the entry with one name. doubtOf returns ""
 // for a state in no doubt. An export whose state cannot be told keeps what it has, and gives an error.
 func Settle(folder, only string, doubtOf func(*pb.Lineage) (string, error)) (all []Export, err error) {
-	listing := filepath.Join(folder, "exports", "in-doubt")
+	listing := listingOf(folder)
 	names := []string{only}
 	if only == "" {
 		if names, err = fs.Glob(os.DirFS(listing), "*"); len(names) == 0 { // Glob hides errors.
@@ -90,7 +108,7 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 		if err = cmp.Or(err, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(e.Lineage, lineage)); err != nil {
 			return nil, fmt.Errorf("%s cannot be read, so its export may lack a mark: %w", listed, err)
 		}
-		if !strings.HasSuffix(e.Mark, markName) {
+		if !strings.HasSuffix(e.Mark, MarkName) {
 			return nil, nil
 		}
 		path, isSame := e.find()
@@ -129,17 +147,17 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 	return nil, fmt.Errorf("the export of %s keeps changing; try again", listed)
 }
 
-func (e entry) isFolder() bool { return filepath.Base(e.Mark) == markName }
+func (e entry) isFolder() bool { return filepath.Base(e.Mark) == MarkName }
 
 func (e entry) path() string {
-	return strings.TrimSuffix(strings.TrimSuffix(e.Mark, "."+markName), "/"+markName)
+	return strings.TrimSuffix(strings.TrimSuffix(e.Mark, "."+MarkName), "/"+MarkName)
 }
 
 func (e entry) markOf(path string) string {
 	if e.isFolder() {
-		return filepath.Join(path, markName)
+		return filepath.Join(path, MarkName)
 	}
-	return path + "." + markName
+	return path + "." + MarkName
 }
 
 // find returns where the export is: at its listed place, or else under another name beside that. Failing that, whatever

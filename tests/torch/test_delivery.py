@@ -8,7 +8,9 @@ import pytest
 import torch
 from safetensors.torch import load_file
 
+from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
+from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.delivery import sources, writing
 from tests.support.framework_jobs import EXAMPLES, Job
 from tests.support.service import BINARY
@@ -100,12 +102,17 @@ def test_a_sharded_loop_gives_its_last_state_dict_and_never_an_earlier_one(tmp_p
     RunFolder(run / "replayaudit").note_doubtful(1, 1)
     assert "in doubt" in deliver("doubted") and "in no doubt" in deliver("doubted", "--step", 2)
 
+    assert read_lineage(exports.record_of(out.rename(run / "kept"))).step == 3
+    assert service.command("exports", run).returncode == 1
+    assert "has put it in doubt" in check(tmp_path / "earlier", "--accept", "screened").stderr
+
 
 def test_a_large_model_is_split_with_an_index(tmp_path, monkeypatch):
     monkeypatch.setattr(writing, "FILE_BYTES", 8)
     tensors = {"a": torch.ones(4).bfloat16(), "b": torch.tensor(3), "c": torch.ones(0, 2)}
     model = sources.Model(sources.STATE_DICT, weights={k: v.clone for k, v in tensors.items()})
     assert len(writing.write(model, tmp_path)) == 4
+    assert len({each.stat().st_mode for each in tmp_path.iterdir()}) == 1
     places = json.loads((tmp_path / "model.safetensors.index.json").read_text())["weight_map"]
     assert_same({name: load_file(tmp_path / file)[name] for name, file in places.items()}, tensors)
 

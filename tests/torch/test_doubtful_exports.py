@@ -85,6 +85,9 @@ def test_a_naming_marks_an_earlier_export_and_a_proof_unmarks_it(tmp_path, servi
     assert "StoppedError" in job.train(out, faults=[fault(2, "h1", bits=[22])])[0].error
     assert marks_in(out) == {"w.IN-DOUBT.txt"}
     assert service.command("exports", out).returncode == 1
+    refused = service.command("deliver", out, tmp_path / "m", "--accept", "best").stderr
+    assert "the run is in doubt" in refused and "replayaudit verify" in refused, refused
     order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-1-step-1")}
     assert job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
     assert service.command("exports", out).returncode == 0 and not marks_in(out)
+    assert "stopped for a fault in step 2" in service.command("deliver", out, tmp_path / "m").stderr

@@ -240,10 +240,8 @@ class Exports:
     def _note_file(self, path: Path) -> str:
         """Notes it in the run's folder, and returns its digest."""
         assert self._world
-        with contextlib.suppress(OSError):
-            os.setxattr(path, _ATTRIBUTE, os.fsencode(self._world.folder.path))
-        size, hashed = str(path.stat().st_size), ownership.digest_of(path)
-        self._note_in(self._world.folder.path / _FILES / size / hashed / NOTE, [hashed])
+        notes, hashed = _link(path, self._world.folder.path)
+        self._note_in(notes, [hashed])
         return hashed
 
     def _unfinished(self, path: Path) -> Path:
@@ -270,10 +268,31 @@ class Exports:
 
     def _write(self, notes: Path, lineage: Lineage, digests: list[str]) -> None:
         assert self._world
-        facts = {"run": self._world.key.hex(), "folder": str(self._world.folder.path)}
-        text = checkpoint.manifest_text(lineage, weights=digests, problem="", **facts)
-        notes.mkdir(parents=True, exist_ok=True)
-        write_file(notes / checkpoint.MANIFEST, text)
+        _write_note(notes, lineage, digests, self._world.key.hex(), self._world.folder.path)
+
+
+def note_delivery(out: Path, folder: Path, manifest: Mapping[str, Any]) -> None:
+    """Lets a job that begins from a delivered model inherit what its checkpoint's run knows."""
+    lineage, key = ownership.lineage_in(manifest), manifest.get("run") or manifest.get("key", "")
+    lineage.grade = min(lineage.grade, Grade.screened)  # See `is_bare_and_proved`.
+    with _logging_failure(out):
+        for file in weights_in(out):
+            notes, hashed = _link(file, folder)
+            _write_note(notes, lineage, [hashed], key, folder)
+
+
+def _link(file: Path, folder: Path) -> tuple[Path, str]:
+    """Points a file to its run's folder. Returns the place for its note there, and its digest."""
+    with contextlib.suppress(OSError):
+        os.setxattr(file, _ATTRIBUTE, os.fsencode(folder))
+    size, hashed = str(file.stat().st_size), ownership.digest_of(file)
+    return folder / _FILES / size / hashed / NOTE, hashed
+
+
+def _write_note(notes: Path, lineage: Lineage, digests: list[str], key: str, folder: Path) -> None:
+    facts = {"weights": digests, "problem": "", "run": key, "folder": str(folder)}
+    notes.mkdir(parents=True, exist_ok=True)
+    write_file(notes / checkpoint.MANIFEST, checkpoint.manifest_text(lineage, **facts))
 
 
 @contextlib.contextmanager

@@ -10,20 +10,22 @@ from pathlib import Path
 
 from safetensors import SafetensorError
 
+from replayaudit.torch.checkpoint import exports, ownership
 from replayaudit.torch.delivery import sources, writing
 from replayaudit.torch.delivery.description import Description
 
 
 def main() -> None:
     order = json.load(sys.stdin)
-    path = Path(order["checkpoint"])
+    path, folder, out = (Path(order[name]) for name in ("checkpoint", "folder", "out"))
     try:
         if order["as_saved"]:
             model = sources.as_saved(path)
         else:
-            described = Description.read(Path(order["folder"]), order["attempt"])
+            described = Description.read(folder, order["attempt"])
             model = sources.model_in(path, described, list(map(Path, order["relatives"] or ())))
-        files = writing.write(model, Path(order["out"]))
+        files = writing.write(model, out)
+        exports.note_delivery(out, folder, manifest := ownership.manifest_of(path))
     except (sources.UnknownLayoutError, pickle.UnpicklingError) as error:
         reason = error if isinstance(error, ValueError) else "it holds objects of the script's own"
         way_on = "Give --as-saved to get the checkpoint's own files with their certificate"
@@ -31,7 +33,7 @@ def main() -> None:
     except (OSError, ValueError, RuntimeError, LookupError, EOFError, SafetensorError) as error:
         sys.exit(f"cannot make a model of {path}: {error}")
     described_by = {"format": model.format, "ungraded": model.ungraded, "remarks": model.remarks}
-    print(json.dumps({"files": files, **described_by}))
+    print(json.dumps({"files": files, "lineage": manifest["lineage"], **described_by}))
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from torch import Tensor, nn
+from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.record.files import files_in, read_checked, write_checked
 from replayaudit.torch.internals import buffers_of, children_of, non_persistent, parameters_of
@@ -85,6 +86,11 @@ def _repeated_in(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Modul
                 yield f"{inner}.", each
 
 
+def _class_of(model: nn.Module) -> type:
+    """`fully_shard` puts a class of its own in that one's place."""
+    return type(model).__bases__[-1] if isinstance(model, FSDPModule) else type(model)
+
+
 def _settings_of(model: Any) -> dict[str, str]:
     """Is empty unless the model is one of `transformers` or of PEFT."""
     homes = {kind.__module__ for kind in type(model).__mro__}
@@ -92,11 +98,15 @@ def _settings_of(model: Any) -> dict[str, str]:
         active = model.active_adapters
         [name, *_] = active() if callable(active) else active
         settings = model.peft_config[name].to_dict() | {"inference_mode": True}
+        if not settings.get("task_type") and hasattr(model, "get_base_model"):  # for AutoPeftModel
+            base = _class_of(model.get_base_model())
+            home = {"base_model_class": base.__name__, "parent_library": base.__module__}
+            settings["auto_mapping"] = home
         return {"adapter_config.json": json.dumps(settings, indent=2, default=sorted)}
     if "transformers.modeling_utils" not in homes:
         return {}
     config = copy.deepcopy(model.config)
-    config.architectures = [type(model).__name__.removeprefix("FSDP")]
+    config.architectures = [_class_of(model).__name__]
     config.dtype = str(model.dtype).removeprefix("torch.")
     files = {"config.json": config.to_json_string()}
     if model.can_generate():

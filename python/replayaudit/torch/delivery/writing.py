@@ -33,7 +33,8 @@ def write(model: Model, out: Path) -> dict[str, str]:
     for tensors in _in_parts(model.weights, whole=model.format == ADAPTER):
         file, names = out / f"{stem}-{len(parts)}.part", [*tensors]
         size_bytes += sum(each.nbytes for each in tensors.values())
-        safetensors.torch.save_file(tensors, file, {"format": "pt"})
+        # `save_file` would let only this user read it.
+        file.write_bytes(safetensors.torch.save(tensors, {"format": "pt"}))
         tensors.clear()
         parts.append((file, names, _compare(file, {name: model.weights[name] for name in names})))
     places = dict[str, str]()
