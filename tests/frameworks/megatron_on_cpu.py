@@ -4,6 +4,7 @@ import json
 import multiprocessing
 import os
 import runpy
+import shutil
 import sys
 from pathlib import Path
 
@@ -90,7 +91,21 @@ def save_later(checkpoints):
         queue.schedule_async_request(save(*args, async_sharded_save=True))
         queue.maybe_finalize_async_calls(blocking=True, no_dist=True)
 
-    checkpoints.save = later
+    def beside_training(*args):
+        """Each ends as the next begins."""
+        queue.maybe_finalize_async_calls(blocking=True, no_dist=True)
+        if "PRUNES_AND_DIES" in os.environ and args[1].name == "iter_6":
+            shutil.rmtree(args[1].with_name("iter_2"), ignore_errors=True)
+            sys.exit()
+        queue.schedule_async_request(save(*args, async_sharded_save=True))
+        assert not Path(args[1], ".metadata").exists()
+
+    def destroy(real=torch.distributed.destroy_process_group):
+        queue.maybe_finalize_async_calls(blocking=True, no_dist=True)
+        real()
+
+    checkpoints.save = beside_training if os.environ["SAVES_LATER"] == "overlaps" else later
+    torch.distributed.destroy_process_group = destroy
 
 
 def count_from_0(checkpoints):

@@ -74,10 +74,19 @@ def unaudited(tmp_path_factory):
     return job.outcome()
 
 
-def test_an_asynchronous_save_is_written_at_once_and_certified(tmp_path, service):
+def test_an_asynchronous_save_that_is_finalized_at_once_is_certified(tmp_path, service):
     job = Megatron(tmp_path, service, ranks=1)
     assert job.errors(SAVES_LATER="1") == {""}
     assert job.grades == {f"iter_{step}": "screened" for step in (2, 4, 6, 8)}
+
+
+def test_a_script_that_keeps_only_its_last_asynchronous_save_can_go_on_from_it(tmp_path, service):
+    job = Megatron(tmp_path, service, ranks=1)
+    job.errors(SAVES_LATER="overlaps", PRUNES_AND_DIES="1")
+    (job.output / "log.jsonl").unlink()
+    assert job.errors(SAVES_LATER="overlaps") == {""}
+    assert (job.output / "log.jsonl").read_text().startswith('{"iteration": 5,')
+    assert [job.grades[f"iter_{step}"] for step in (4, 6, 8)] == ["screened"] * 3
 
 
 def test_a_run_that_counts_from_0_after_loading_a_base_can_resume(tmp_path, service):

@@ -18,7 +18,7 @@ output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:
 
 
 class Loop(Framework):
-    step, writing = 0, None
+    step, writing, reads_in_background = 0, None, True
 
     def contents(self):
         weights, moments = get_state_dict(model, optimizer)

@@ -12,6 +12,7 @@ import pytest
 import torch
 
 from replayaudit import PeerLostError, reporting
+from replayaudit.group import background
 from replayaudit.torch import StoppedError
 from replayaudit.torch.checkpoint import metadata, shards, staging
 from replayaudit.torch.history.step_log import StepLog
@@ -197,6 +198,10 @@ def no_memory(*_):
     raise RuntimeError("CUDA error: out of memory")
 
 
+def none_beside_training(*args, real=staging.fingerprint_on):
+    return (no_memory if background.is_current() else real)(*args)
+
+
 def short_of_memory(loop, owner, name, stand_in):
     if loop.rank == 1:
         setattr(owner or staging, name, stand_in)
@@ -212,7 +217,7 @@ def short_of_memory(loop, owner, name, stand_in):
     [
         ((None, "free_bytes", int), True, good(0, 4, 6)),
         ((staging.Staging, "_allocate", no_memory), True, good(0, 4, 6)),
-        ((None, "fingerprint_on", no_memory), False, good(0, 5, 6) | {4: "tainted"}),
+        ((None, "fingerprint_on", none_beside_training), False, good(0, 5, 6) | {4: "tainted"}),
     ],
     ids=["little is free", "a copy cannot be pinned", "nor can what is read back"],
 )

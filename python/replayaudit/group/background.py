@@ -25,9 +25,14 @@ T = TypeVar("T")
 
 #: How long a rank of a broken group waits for its thread, which ends at its next message.
 BROKEN_WAIT_S = 2.0
-_LANE = "background"
+_LANE, _THREAD = "background", "replayaudit checkpoint"
 
 log = logging.getLogger("replayaudit")
+
+
+def is_current() -> bool:
+    """Whether this thread is doing such work."""
+    return threading.current_thread().name == _THREAD
 
 
 class Background:
@@ -64,9 +69,9 @@ class Background:
         frozen = replace(world, group=self._group, side_channel=self._lane, tally=self._tally)
         frozen.lineage, frozen.failed_sample = copy.deepcopy((world.lineage, world.failed_sample))
         earlier = [each for each, _ in self._unsettled]
-        arguments, name = (self._set_up, work, frozen, earlier, outcome), "replayaudit checkpoint"
+        arguments = self._set_up, work, frozen, earlier, outcome
         # A daemon, so that storage that hangs cannot keep a failed job from exiting.
-        self._newest = threading.Thread(target=_run, args=arguments, name=name, daemon=True)
+        self._newest = threading.Thread(target=_run, args=arguments, name=_THREAD, daemon=True)
         self._newest.start()
         self._unsettled.append((outcome, then))
         self.has_ended = False

@@ -68,6 +68,24 @@ def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable
     return wrapped
 
 
+class _Finalized:
+    """The future of an asynchronous save, which is whole once the script has had it finalized."""
+
+    def __init__(self) -> None:
+        self._done = False
+
+    def note(self) -> None:
+        self._done = True
+
+    def done(self) -> bool:
+        return self._done
+
+    def result(self) -> None:
+        """It cannot wait, since only the thread that asks could finalize the save."""
+        if not self._done:
+            raise RuntimeError("the script has not finalized this asynchronous save")
+
+
 class AuditedLoop(Framework):
     """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
@@ -76,6 +94,7 @@ class AuditedLoop(Framework):
     compared_files = ".metadata", "*.distcp", "common.pt", "metadata.json"
 
     def __init__(self, options: dict[str, Any]) -> None:
+        self._first_write: _Finalized | None = None
         self._options = options
         self._models: list[Any] = []
         self._optimizer: Any = None
@@ -216,17 +235,19 @@ class AuditedLoop(Framework):
     def save(self, save: Callable[..., Any], **call: Any) -> Any:
         if not self._optimizer:
             return save(**call)
-        # The files are read back at once, so they are written at once too.
-        later = call.pop("async_sharded_save", False)
         self._start()
         self._begin_first_save()
-        self._to_save = call["sharded_state_dict"]
-        with self.audit.saving(call["checkpoint_dir"]):
+        self._to_save, request = call["sharded_state_dict"], None
+        with self.audit.saving(call["checkpoint_dir"]) as pending:
             self._to_save = {}
-            if not self.audit.verifying:
-                save(**call)
-        requests = _core("dist_checkpointing.strategies.async_utils")
-        return requests.AsyncRequest(None, (), []) if later else None
+            if not self.audit.verifying and (request := save(**call)):
+                pending.future = written = _Finalized()
+                self._first_write = self._first_write or written
+                # What the script adds may delete the save before, so the read-back comes first.
+                request.finalize_fns.extend([written.note, self.audit.finish_saves])
+        if request is None and call.get("async_sharded_save"):
+            return _core("dist_checkpointing.strategies.async_utils").AsyncRequest(None, (), [])
+        return request
 
     def destroy_process_group(self, destroy: Callable[..., None], **call: Any) -> None:
         """Finishes the audit. This call is the only sign that training has ended normally."""
@@ -244,6 +265,8 @@ class AuditedLoop(Framework):
             self._may_have_note = True
 
     def _end_first_save(self) -> None:
+        if self._first_write and not self._first_write.done():
+            return
         if self._may_have_note and dist.get_rank() == 0 and not self.audit.verifying:
             with contextlib.suppress(OSError):
                 self._note.unlink(missing_ok=True)

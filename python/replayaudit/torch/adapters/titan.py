@@ -53,7 +53,7 @@ class AuditedTitan(Framework):
     as their first argument.
     """
 
-    verifiable, saves_random_state = True, False
+    verifiable, reads_in_background, saves_random_state = True, True, False
     compared_files = ".metadata", "*.distcp"
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:

@@ -20,6 +20,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.weak import WeakIdKeyDictionary
 
+from replayaudit.group import background
 from replayaudit.torch.checkpoint import exports, loaders
 from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.imports import after_import
@@ -210,6 +211,8 @@ def _note_read(path: Path, weights: Iterable[Tensor], *before: frozenset[torch.S
 
 
 def _path_of(file: Any) -> Path | None:
+    if background.is_current():  # What the audit reads back, the script has not read.
+        return None
     is_open = isinstance(file, io.BufferedReader | io.BufferedWriter | io.BufferedRandom)
     name = file.name if is_open else file
     return Path(name).absolute() if isinstance(name, Path | str) else None

@@ -15,9 +15,11 @@ import errno
 import logging
 import os
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import xxhash
@@ -29,6 +31,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, sync_folder, write_file
 from replayaudit.torch.checkpoint import foreign, outage, ownership
+from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.preflight import refuse
@@ -65,6 +68,7 @@ class Keeper:
         self.arguments = Arguments()
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
         self._good: list[_Good] = []
+        self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
         self._moved_at: dict[Path, tuple[int, int]] = {}
 
@@ -72,12 +76,16 @@ class Keeper:
     def newest(self) -> Path | None:
         return self._good[-1].path if self._good else None
 
-    def note_good(self, path: Path) -> None:
-        """All ranks call it, for a checkpoint that was read back intact or was loaded."""
-        if (aside := self._agreed(path)).HasField("lineage"):
-            passed = _point(self._world.lineage.last_passed_sample)
-            safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
-            self._good = [*safe[-1:], _Good(path, aside)]
+    def note_good(self, world: World, path: Path) -> None:
+        """All ranks call it, for a checkpoint that was read back intact or was loaded.
+
+        The thread that read it back may do so, with its own `world`.
+        """
+        if (aside := self._agreed(world, path)).HasField("lineage"):
+            passed = _point(world.lineage.last_passed_sample)
+            with self._changing_good:
+                safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
+                self._good = [*safe[-1:], _Good(path, aside)]
             if not self.has_stopped:
                 outage.note(self._world, self._settings, path)
 
@@ -113,7 +121,7 @@ class Keeper:
             report = Report.FromString(world.side_channel.all_reduce(known))
         lineage.attempt, report.checkpoint.path = report.lineage.attempt, str(path)
         self._report(report, together=True)
-        self.note_good(path)
+        self.note_good(world, path)
 
     def protects(self, path: Path) -> bool:
         """Whether a checkpoint may still be needed. Any rank may ask alone."""
@@ -158,11 +166,12 @@ class Keeper:
         world, problem = self._world, ""
         remembered = [each for each in self._good if each.path == path]
         if together:
-            aside = self._agreed(path)
+            aside = self._agreed(world, path)
         else:
             aside = remembered[-1].aside if remembered else self._describe(path)
         if not aside.checkpoint.path:
-            self._good = [each for each in self._good if each.path != path]
+            with self._changing_good:
+                self._good = [each for each in self._good if each.path != path]
             return
         kept = Path(aside.checkpoint.path)
         if not together:
@@ -227,11 +236,10 @@ class Keeper:
             time.sleep(0.05)
         return True
 
-    def _agreed(self, path: Path) -> Report:
+    def _agreed(self, world: World, path: Path) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
-        seen = foreign.as_rank_0_sees(
-            self._world, lambda: self._describe(path).SerializeToString().hex()
-        )
+        describe = partial(persistently, partial(self._describe, path))
+        seen = foreign.as_rank_0_sees(world, lambda: describe().SerializeToString().hex())
         return Report.FromString(bytes.fromhex(seen))
 
     def _describe(self, path: Path) -> Report:

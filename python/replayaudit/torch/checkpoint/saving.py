@@ -79,13 +79,6 @@ class Snapshot(NamedTuple):
         for record, tensor in self.tensors:
             yield record, tensor if self.is_staged else staging.copy_out(tensor)
 
-    def fingerprint_of(self, record: Record, values: Tensor) -> Fingerprint:
-        """That of a file's values, as the device that `record` was verified on takes it."""
-        device = values.device if record.on_cpu else self.device
-        if self.is_staged:  # Training has the device's memory and streams.
-            return staging.fingerprint_on(device, values)
-        return fingerprint(values.to(device))
-
 
 def snapshot(
     world: World,
@@ -146,7 +139,8 @@ def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
         with open(path / shards.file_name(rank), "rb") as file:
             shards.check(path / shards.file_name(rank))
             fault = "miscopied"
-            if share.faithful and _holds_verified_state(file, shards.read_index(file), share):
+            index = shards.read_index(file)
+            if share.faithful and _holds_verified_state(file, index, share.device):
                 return ""
     except (*_UNREADABLE, *_SHORT) as error:
         if isinstance(error, (OSError, *_SHORT)) and not isinstance(error, FileNotFoundError):
@@ -361,7 +355,7 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
         with open(path / shard.name, "rb") as file:
             shard.digest, shard.size_bytes = shards.check(path / shard.name)
             index = shards.read_index(file)
-            shard.matches = _holds_verified_state(file, index, share)
+            shard.matches = _holds_verified_state(file, index, share.device)
         wrong[:] = [File(name=metadata.NAME)]
         found = metadata.check(path, _slots(facts), writer, *index.entries)
         if found == metadata.entries(writer, share.plan.shared, index.records):
@@ -370,7 +364,7 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
     try:
         persistently(compare)
     except (*_UNREADABLE, *_SHORT) as error:
-        log.warning("cannot read back %s: %s", path / shard.name, error)
+        log.warning("cannot read back rank %d's part of %s: %s", writer, path, error)
 
     complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
     small = facts["ranks"] <= checkpoint.MAX_SHARDS
@@ -389,10 +383,11 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
     return list(Checkpoint.FromString(listed).files)
 
 
-def _holds_verified_state(file: Any, index: shards.Index, share: Snapshot) -> bool:
+def _holds_verified_state(file: Any, index: shards.Index, device: torch.device) -> bool:
     def take(record: Record) -> Fingerprint:
         with unwatched():
-            return share.fingerprint_of(record, shards.read(file, record))
+            values = shards.read(file, record)
+            return staging.fingerprint_on(values.device if record.on_cpu else device, values)
 
     records = index.records
     for _ in range(TRIES):

@@ -11,8 +11,9 @@ from pathlib import Path
 import torch
 from torch import Tensor
 
+from replayaudit.group import background
 from replayaudit.torch.internals import unwatched
-from replayaudit.torch.kernels.fingerprint import blank, device_kernels, fingerprint
+from replayaudit.torch.kernels.fingerprint import Fingerprint, blank, device_kernels, fingerprint
 
 _ALIGNMENT_BYTES = 64
 _CPU = torch.device("cpu")
@@ -102,13 +103,18 @@ def copy_out(tensor: Tensor, into: Tensor | None = None) -> Tensor:
         return room.copy_(tensor.detach(), non_blocking=into is not None)
 
 
-def fingerprint_on(device: torch.device, values: Tensor) -> int:
-    """The fingerprint that a host's tensor would have on `device`. Any thread may call it."""
-    if device.type == "cpu" or not values.numel():
-        return int(fingerprint(values))
+def fingerprint_on(device: torch.device, values: Tensor) -> Fingerprint:
+    """The fingerprint that a host's tensor would have on `device`.
+
+    Beside training it takes none of the device's memory, and none of the job's streams.
+    """
+    if device.type == "cpu" or not background.is_current():
+        return fingerprint(values.to(device))
+    if not values.numel():
+        return fingerprint(values)
     with unwatched():
         dense = values if values.layout == torch.strided else values.to_dense()
-        return int(device_kernels().scan_from_host(dense.contiguous(), device))
+        return int(device_kernels().scan_from_host(dense.cpu().contiguous(), device))
 
 
 def keep_to_one_core() -> None:

@@ -202,7 +202,7 @@ class Replayer:
         pass
 
     begin_step = resume_point = note_inexact_start = close = _do_nothing
-    check_update = make_room = note_weights = _do_nothing
+    check_update = finish_saves = make_room = note_weights = _do_nothing
 
 
 def replayer_for(args: Sequence[Any], options: dict[str, Any]) -> Replayer | None:

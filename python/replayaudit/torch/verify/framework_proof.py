@@ -183,6 +183,7 @@ class CopyToProve:
         if self._world.rank == 0:
             framework.leave_notes(self.path)
         self.proof.folder.note_writing()
+        foreign.list_files(self._world, self._matched)
         if not foreign.certify(self._world, self._matched, framework.read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self.proof.folder.note_proved(self._matched.lineage)

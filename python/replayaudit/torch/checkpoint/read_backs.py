@@ -1,0 +1,119 @@
+"""Takes a framework's saves from their writing to their certificates, in order.
+
+A save is read back once every rank has written it. That runs beside training if the framework
+allows it, and does the same either way. The next save waits for it.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+import torch
+from torch.distributed.checkpoint.api import CheckpointException
+
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.group.background import Background
+from replayaudit.group.world import World
+from replayaudit.torch.checkpoint import failures, foreign, outage, restart
+from replayaudit.torch.checkpoint.failures import Failures
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
+from replayaudit.torch.checkpoint.keeping import Keeper
+from replayaudit.torch.screen.held import Held
+
+
+class ReadBacks:
+    """Every rank has one, and makes the same calls unless a method says otherwise."""
+
+    def __init__(
+        self,
+        world: World,
+        framework: Framework,
+        device: torch.device,
+        keeper: Keeper,
+        held: Held,
+        failed: Failures,
+        background: Background,
+    ) -> None:
+        self._world, self._framework, self._device, self._keeper = world, framework, device, keeper
+        self._held, self._failures, self._background = held, failed, background
+        #: The saves that the framework may still be writing, and those that are being read back.
+        self.unwritten: list[Pending] = []
+        self._unread: list[Pending] = []
+        #: The attempt and step of the last checkpoint that was read back intact.
+        self._intact: tuple[int, int] | None = None
+
+    def has(self, path: Path) -> bool:
+        """Whether a save there has yet to be dealt with. A rank may ask alone."""
+        return any(each.path == path for each in (*self.unwritten, *self._unread))
+
+    def note_unfinished(self, world: World, lineage: Lineage, path: Path | None) -> None:
+        """See `restart.note_failed`. No read-back may be running on another thread."""
+        restart.note_failed(world, lineage, path, self._intact == (lineage.attempt, lineage.step))
+
+    def go_on(self, wait: bool) -> None:
+        """Begins to read back the saves that are written. With `wait`, it finishes them all."""
+        while self.unwritten and self._begin(self.unwritten[0], wait):
+            pass
+        if wait or self._background.has_ended:
+            self._background.settle()
+
+    def _begin(self, pending: Pending, wait: bool) -> bool:
+        """Returns False if a rank is still writing it."""
+        world, future = self._world, pending.future
+        ranks = world.tally.take(
+            writing=bool(future and not wait and not future.done()),
+            in_place=wait or not pending.may_be_read_later,
+        )
+        if ranks["writing"]:
+            return False
+        with self._held.reading():
+            try:
+                future and future.result()
+            except (Exception, CheckpointException) as error:
+                pending.problem = f"writing it failed: {error!r}"
+            if wait:  # Otherwise that tally has shown that all have written.
+                world.side_channel.barrier()
+            foreign.list_files(world, pending)
+            self._unread.append(self.unwritten.pop(0))
+            work: Callable[[World], list[int] | None] = partial(self._read_back, pending)
+            if ranks["in_place"]:
+                self._background.settle()
+                self._note_end(work(world))
+            else:
+                self._background.start(work, self._note_end)
+        return True
+
+    def _read_back(self, pending: Pending, world: World) -> list[int] | None:
+        """Does all that a restart needs. Returns None if the save is right, or else suspects."""
+        world, lineage = replace(world, lineage=pending.lineage), pending.lineage
+        if lineage.grade == Grade.tainted:
+            outage.forget(world)
+        if not foreign.certify(world, pending, self._framework.read, self._device):
+            self.note_unfinished(world, lineage, pending.path)
+            return self._suspects(world, pending)
+        world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
+        self.note_unfinished(world, lineage, None)
+        self._intact = lineage.attempt, lineage.step
+        if lineage.grade != Grade.tainted:
+            self._keeper.note_good(world, pending.path)
+        return None
+
+    def _note_end(self, suspects: list[int] | None) -> None:
+        pending = self._unread.pop(0)
+        if suspects is not None:
+            self._failures.note(pending.lineage, suspects, pending.path.name)
+            return
+        self._failures.note_good(pending.lineage.step)
+        if pending.lineage.grade != Grade.tainted and self._world.rank == 0:
+            self._keeper.prune(beside=pending.path)
+
+    def _suspects(self, world: World, pending: Pending) -> list[int]:
+        """The ranks that may have written wrong values into a checkpoint."""
+        # A state that the script had changed, or that was not written, says nothing of a chip.
+        if failures.gather(world, [world.rank] if pending.problem else []):
+            return []
+        holders = failures.gather(world, [world.rank] if pending.has_other_values else [])
+        if holders and self._framework.rank_0_writes:
+            return sorted({0, *holders}) if len(holders) == 1 else [0]
+        return holders
