@@ -44,7 +44,7 @@ class Job:
         self.edit_limits()
         with LOCKS[key := json.dumps(spec)]:
             REFERENCES[key] = REFERENCES.get(key) or self.reference()
-        self.step, self.has_trained = 0, False
+        self.step, self.has_trained, self.states, self.disk_faults = 0, False, REFERENCES[key], 0
         self.record("job", story=story, steps=spec["steps"], reference=REFERENCES[key])
         cluster.jobs.append(self)
 
@@ -98,6 +98,9 @@ class Job:
                 log.write(text)
                 if line.get("kind") == "struck":
                     self.record("struck", host=line["host"], step=line["step"])
+                elif line.get("kind") == "disk fault":
+                    self.disk_faults += 1
+                    self.record("disk fault", does=line["does"], path=line["path"])
                 elif line.get("kind") == "replayer failed":
                     self.failed_replayers.add(line["host"])
                 elif line.get("kind") == "launched":

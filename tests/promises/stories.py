@@ -14,7 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from tests.promises import recoveries
+from tests.promises import recoveries, saves
 from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
@@ -572,5 +572,9 @@ STORIES = ONCE | {
     "recovers_with_no_step_redone": partial(recoveries.with_no_step_redone, spec=TORCH),
     "recovers_from_an_earlier_error": partial(recoveries.from_an_earlier_error, spec=TORCH),
     "recovers_without_a_log": partial(recoveries.without_a_log, spec=TORCH),
+    "killed_in_saves": partial(saves.killed_in_saves, spec=TORCH),
+    "passing_errors_in_saves": partial(saves.passing_errors, spec=TORCH),
+    "full_disk_in_a_save": partial(saves.full_disk, spec=TORCH),
+    "alarm_in_a_slow_save": partial(saves.alarm_in_a_slow_save, spec=TORCH),
     "idle_spares_fail": partial(recoveries.idle_spares_fail, spec=TORCH),
 }
