@@ -15,7 +15,7 @@ import (
 )
 
 // readElsewhere are the flags that take free text or addresses, which are checked where they are read.
-var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster", "serials"}
+var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster", "serials", "hosts-from"}
 
 // checkTyped runs before every command. It refuses an unknown variable, and a URL or stray characters in any
 // other flag or argument, so that a new flag is covered too.

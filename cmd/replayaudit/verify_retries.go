@@ -100,3 +100,29 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 	}
 	fmt.Fprintln(v.q.err, err)
 }
+
+// proveByStretches proves the first stretch with as many ranks as the run had in it, and then the rest. It returns
+// nothing if it has no way to start that many.
+func (v verifier) proveByStretches(ctx context.Context, s proof.Stretch, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
+	first, isLast := v, s.End.Attempt == target.Attempt && s.End.Step == target.Step
+	if s.Ranks != s.Started {
+		// The command has shown how many ranks it starts on a host.
+		if first.need, first.resized = v.need*s.Ranks/s.Started, true; v.need == 0 || v.resized || v.need*s.Ranks%s.Started != 0 {
+			return nil, nil
+		} else if first.need > len(v.hosts) {
+			return nil, exitError{exitFinding, fmt.Errorf("the proof of %s takes %d hosts, as the run had then, and there are %d", describeStep(s.End), first.need, len(v.hosts))}
+		}
+	} else if isLast {
+		return nil, nil
+	}
+	fmt.Fprintf(v.q.err, "The run had %d ranks up to %s. Proving that stretch with as many.\n", s.Ranks, describeStep(s.End))
+	if isLast {
+		return first.try(ctx, target)
+	}
+	first.found, first.firstStates = nil, nil
+	if _, err := first.try(ctx, s.End); err != nil {
+		return nil, err
+	}
+	v.resized = false
+	return v.try(ctx, target)
+}

@@ -174,7 +174,7 @@ func recoverable(r *api.RunStatus) *api.Answer {
 		whyNot = "the log is off: " + r.Log.Reason
 	}
 	switch isTooLong := uint64(r.Step) > uint64(r.Resume.GetStep())+uint64(s.MostRedone); {
-	case s.Spares == 0:
+	case s.Spares == 0 && !s.GoesOnWithoutSpares:
 		return answer(api.Answer_warn, NotRecoverable, "no spare is left, so the job would stop after another naming")
 	case r.Grade == pb.Grade_clean || s.Verifies:
 		return answer(api.Answer_good, "recoverable", "its checkpoints are proved, so the job would go on from the newest")

@@ -68,7 +68,8 @@ func (b *bulletin) keepUp(ctx context.Context) {
 func (c *Config) openBulletin() (end func()) {
 	c.bulletin = &bulletin{changed: make(chan struct{}, 1)}
 	news := &c.bulletin.news
-	news.MostRedone, news.Verifies, news.Spares = c.MostRedone, c.Verify != nil, uint32(len(c.Hosts)-c.Need)
+	news.MostRedone, news.Verifies, news.Spares = c.MostRedone, c.Verify != nil, uint32(max(len(c.Hosts)-c.Need, 0))
+	news.GoesOnWithoutSpares = c.HostsFrom != "" || c.Need > c.fewest()
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() { c.bulletin.keepUp(ctx); close(done) }()

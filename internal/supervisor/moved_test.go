@@ -40,8 +40,8 @@ func TestANamedChipsNewHostIsLeftOut(t *testing.T) {
 	service := client.Through("node", func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("tcp", node.Listener.Addr().String())
 	})
-	c := Config{Run: "run", Service: service, Hosts: []string{"old", "new", "spare"}, Need: 1, Log: slog.Default()}
-	if good, err := c.goodHosts(t.Context()); !slices.Equal(good, []string{"spare"}) {
+	c := Config{Run: "run", Service: service, Need: 1, sampling: &sampling{}, Log: slog.Default()}
+	if good, err := c.goodHosts(t.Context(), []string{"old", "new", "spare"}); !slices.Equal(good, []string{"spare"}) {
 		t.Errorf("it takes %v: %v", good, err)
 	}
 }

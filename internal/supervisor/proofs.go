@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -35,6 +36,7 @@ type placement struct {
 // prove has some hosts try checkpoints until one is proved. It reports whether they have tried any.
 func (c Config) prove(ctx context.Context, hosts []string) (tried bool) {
 	defer c.bulletin.post(func(s *api.Supervision) { s.Proving = nil })
+	c.Need = c.sizeFor(len(hosts))
 	tries, orders := map[string]int{}, c.verifiersOrders(hosts)
 	for try := 0; try < maxProofs && c.Prove != nil; try++ {
 		run, target := c.toProve(ctx, tries)
@@ -151,14 +153,20 @@ func (c Config) verifiersOrders(hosts []string) (orders [][]string) {
 
 // verifyBeside has the spares prove a running job's checkpoints. If too few are left, its own hosts help once it has ended.
 func (c Config) verifyBeside(ctx context.Context, s start, ended <-chan struct{}) error {
-	if len(s.spares) >= c.Need {
-		return c.Verify(ctx, s.spares, ended)
-	}
-	c.Log.Warn("too few spares are left to verify on, so the proofs wait until the job has ended", "spares", len(s.spares))
-	select {
-	case <-ended:
-		return c.Verify(ctx, c.verifiersOrders(slices.Concat(s.hosts, s.spares))[0], ended)
-	case <-ctx.Done():
-		return nil
+	c.Need = len(s.hosts)
+	for isFirst := true; ; isFirst = false {
+		spares := c.sparesFor(ctx, s, "verifier", c.Need)
+		if len(spares) >= c.Need {
+			return c.Verify(ctx, spares, c.Need, ended)
+		} else if isFirst {
+			c.Log.Warn("too few spares are left to verify on, so the proofs wait until the job has ended", "spares", len(spares))
+		}
+		select {
+		case <-ended:
+			return c.Verify(ctx, c.verifiersOrders(slices.Concat(s.hosts, c.sparesFor(ctx, s, "verifier", c.Need)))[0], c.Need, ended)
+		case <-ctx.Done():
+			return nil
+		case <-time.After(longestAskingPause):
+		}
 	}
 }

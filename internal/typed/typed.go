@@ -45,6 +45,8 @@ func NoStrays(value string) error {
 // Names is a flag that takes a list of names, with commas or line ends between them. It may be repeated.
 type Names []string
 
+const longestHostName = 253
+
 var validName = regexp.MustCompile(`^[\pL\pN._-]+$`)
 
 // Set implements pflag.Value.
@@ -68,6 +70,25 @@ func (n *Names) String() string { return strings.Join(*n, ",") }
 
 // Type implements pflag.Value.
 func (*Names) Type() string { return "names" }
+
+// HostList reads the hosts that a command has printed, or a file has: with line ends, spaces or commas between them,
+// and comments after '#'. A host that is listed again, as for each of its partitions, counts once.
+func HostList(text string) (hosts []string, err error) {
+	seen := map[string]bool{}
+	for line := range strings.Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		for _, name := range Items(line) {
+			if strings.Contains(name, "[") {
+				return nil, fmt.Errorf("%.100q has a range; list each host in full, as 'scontrol show hostnames' does", strings.TrimSpace(line))
+			} else if !validName.MatchString(name) || strings.HasPrefix(name, "-") || len(name) > longestHostName {
+				return nil, fmt.Errorf("%.100q is not a host's name; print only names, with no heading or other columns", name)
+			} else if !seen[name] {
+				hosts, seen[name] = append(hosts, name), true
+			}
+		}
+	}
+	return hosts, nil
+}
 
 // Address returns a node's address as HOST:PORT. It may have spaces around it, and "http://" in front.
 func Address(text string) (string, error) {

@@ -56,3 +56,18 @@ func TestHostsAreAlikeInOtherCapitalsOrWithADomain(t *testing.T) {
 		}
 	}
 }
+
+func TestAListOfHostsIsReadAsPeopleAndSchedulersGiveIt(t *testing.T) {
+	for _, text := range []string{
+		"n1\nn2.lab\n", "n1,n2.lab", "n1 n2.lab", "\ufeffn1\r\n\r\n n2.lab\t\r\n", `"n1";'n2.lab'`, "# spares\nn1 # new\nn2.lab", "n1\nn1\nn2.lab\nn1",
+	} {
+		if got, err := HostList(text); strings.Join(got, "|") != "n1|n2.lab" {
+			t.Errorf("%q gave %q and %v", text, got, err)
+		}
+	}
+	for _, text := range []string{"n[1-2,5]", "n1 slots=8", "n1:8", "sinfo: error", "n1 --all", "$(n1)", strings.Repeat("n", 254)} {
+		if got, err := HostList(text); err == nil {
+			t.Errorf("%q gave %q", text, got)
+		}
+	}
+}
