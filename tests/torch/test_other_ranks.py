@@ -1,5 +1,6 @@
 """A loop of one's own goes on with fewer or more ranks, and is proved stretch by stretch."""
 
+import os
 import random
 import re
 import shutil
@@ -16,6 +17,8 @@ from torch.utils.data import DataLoader
 
 from replayaudit.torch import Audit, SetupError, Variables
 from replayaudit.torch.checkpoint import shards
+from tests.support.faulty_chip import Chip
+from tests.support.framework_jobs import EXAMPLES, Job
 from tests.support.ranks import on_ranks, start_rank
 
 
@@ -174,3 +177,55 @@ def test_one_ranks_position_in_the_data_goes_to_other_ranks_only_by_consent(job,
 def test_a_position_in_the_data_that_all_ranks_share_goes_to_other_ranks(job):
     job("ddp", 3, 2, "shared stream")
     assert job("ddp", 2, 3, "shared stream")[0][0] == 2
+
+
+#: It has one rank on each host that it is given. Replayers start as the job does.
+LAUNCH = (
+    "sh",
+    "-c",
+    'exec "$0" -m torch.distributed.run --standalone --local-addr=127.0.0.1 --nproc-per-node='
+    '$(echo $REPLAYAUDIT_HOSTS | tr , " " | wc -w) train.py',
+    sys.executable,
+)
+
+
+def train():
+    """h1 gets a product wrong in step 5. In step 3 it may err too, where no check sees that."""
+    host = os.environ["REPLAYAUDIT_HOSTS"].split(",")[int(os.environ["LOCAL_RANK"])]
+    os.environ["REPLAYAUDIT_HOST"] = host
+    torch.use_deterministic_algorithms(True)
+    torch.manual_seed(0)
+    torch.distributed.init_process_group("gloo")
+    with Chip() as chip:
+        model = nn.Sequential(nn.Linear(8, 9, bias=False), nn.Tanh())
+        fully_shard(model, mesh=init_device_mesh("cpu", (torch.distributed.get_world_size(),)))
+        optimizer = torch.optim.AdamW(model.parameters())
+        options = {"checkpoint_every": 2, "replay_log": True, "replay_share": 1e-9}
+        audit = Audit(model, optimizer, run="r", folder="run", **options)
+        gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
+        for done in audit.steps(8):
+            with chip.wrong({2: os.environ["UNSEEN"], 4: "mm"}.get(done), host == "h1"):
+                gradient(torch.randn(8, 8))
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("unseen", ["", "tanh"], ids=["cleared", "an earlier error"])
+def test_a_supervised_job_with_no_spare_goes_on_with_fewer_hosts(tmp_path, service, unseen):
+    (tmp_path / "train.py").write_text("from tests.torch.test_other_ranks import train; train()")
+    env = os.environ | Job(tmp_path, service, None).env
+    env |= {"PYTHONPATH": str(EXAMPLES.parent), "UNSEEN": unseen}
+
+    def command(*words):
+        done = service.command(*words, "--", *LAUNCH, env=env, cwd=tmp_path)
+        assert done.returncode == 0, done.stderr
+        return done
+
+    sizes = "--hosts=h0,h1,h2,h3", "--need=4", "--need-at-least=3"
+    said = command("supervise", "r", *sizes, "--settle=1s", "--folder=run").stderr
+    assert service.named(tmp_path / "run") == [("h1/cpu1", 5)]
+    starts = re.findall(r"starting the job hosts=(\d) resume=.*?(\d*)\"?$", said, re.MULTILINE)
+    assert starts == [("4", ""), ("3", "4"), *[("3", "2")] * bool(unseen)], said
+    if unseen:
+        proved = command("verify", tmp_path / "run", "--hosts=v0,v1,v2,v3").stdout
+        assert proved.endswith("-step-8-verified\n")

@@ -1,0 +1,50 @@
+"""After a naming, each framework that can goes on with another number of ranks, and is proved."""
+
+import pytest
+
+from tests.frameworks import test_deepspeed, test_lightning
+from tests.frameworks.test_megatron import Megatron
+from tests.frameworks.test_titan import Titan
+from tests.frameworks.test_trainer_fsdp import Sharded
+from tests.support.framework_jobs import Job, fault
+from tests.support.proofs import NAMED, verify_by_command
+from tests.support.service import DOUBTFUL, GO_ON
+
+
+class Lightning(Job):
+    def __init__(self, root, service):
+        super().__init__(root, service, test_lightning.SCRIPT)
+        self.output = root / "out"
+
+    def errors(self, **how):
+        return {each.error for each in self.train(self.output, **how)}
+
+
+class Deep(Job):
+    def __init__(self, root, service):
+        super().__init__(root, service, test_deepspeed.SCRIPT)
+        self.output = root / "out"
+
+    def errors(self, **how):
+        return {each.error for each in self.train(self.output, 1, **how)}
+
+
+@pytest.mark.parametrize("ranks", [2, 4])
+@pytest.mark.parametrize("kind", [Lightning, Megatron, Sharded, Titan, Deep])
+def test_a_job_goes_on_with_other_ranks_and_is_proved_in_stretches(tmp_path, service, kind, ranks):
+    job = kind(tmp_path, service)
+    assert job.errors(faults=[fault(5, bits=[14] if kind is Megatron else [30])]) == NAMED
+    before, job.ranks = set(job.grades), ranks
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON) == {""}
+    listed = service.call("Checkpoints", run=job.run)["checkpoints"]
+    last = listed[0]
+    assert last["grade"] == "screened" and last["doubt"] and last["resumedFrom"]["attempt"] == 1
+    first = next(c for c in listed if (c["attempt"], c["step"]) == (1, last["resumedFrom"]["step"]))
+
+    def verifier(target):
+        return max(job.errors(REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}"))
+
+    assert f"through {first['step']}, on 3 ranks" in verifier(last["path"])
+    for job.ranks, each in (3, first), (ranks, last):
+        verify_by_command(service, job.run, each["path"], verifier)
+    assert "-verified/" in service.offer(job.run) and job.grades[last["path"].split("/")[-1]] == "clean"
