@@ -228,4 +228,4 @@ def test_a_supervised_job_with_no_spare_goes_on_with_fewer_hosts(tmp_path, servi
     assert starts == [("4", ""), ("3", "4"), *[("3", "2")] * bool(unseen)], said
     if unseen:
         proved = command("verify", tmp_path / "run", "--hosts=v0,v1,v2,v3").stdout
-        assert proved.endswith("-step-8-verified\n")
+        assert "/attempt-3-step-8-verified" in proved
