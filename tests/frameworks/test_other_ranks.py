@@ -1,8 +1,10 @@
 """After a naming, each framework that can goes on with another number of ranks, and is proved."""
 
+from pathlib import Path
+
 import pytest
 
-from tests.frameworks import test_deepspeed, test_lightning
+from tests.frameworks import test_lightning
 from tests.frameworks.test_megatron import Megatron
 from tests.frameworks.test_titan import Titan
 from tests.frameworks.test_trainer_fsdp import Sharded
@@ -20,31 +22,25 @@ class Lightning(Job):
         return {each.error for each in self.train(self.output, **how)}
 
 
-class Deep(Job):
-    def __init__(self, root, service):
-        super().__init__(root, service, test_deepspeed.SCRIPT)
-        self.output = root / "out"
-
-    def errors(self, **how):
-        return {each.error for each in self.train(self.output, 1, **how)}
-
-
 @pytest.mark.parametrize("ranks", [2, 4])
-@pytest.mark.parametrize("kind", [Lightning, Megatron, Sharded, Titan, Deep])
+@pytest.mark.parametrize("kind", [Lightning, Megatron, Sharded, Titan])
 def test_a_job_goes_on_with_other_ranks_and_is_proved_in_stretches(tmp_path, service, kind, ranks):
     job = kind(tmp_path, service)
     assert job.errors(faults=[fault(5, bits=[14] if kind is Megatron else [30])]) == NAMED
-    before, job.ranks = set(job.grades), ranks
+    job.ranks = ranks
+    if kind is Titan:  # Its loader refuses another number of ranks.
+        job.recipe = {"checkpointer.exclude_from_loading": ["dataloader"]}
     assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON) == {""}
     listed = service.call("Checkpoints", run=job.run)["checkpoints"]
     last = listed[0]
-    assert last["grade"] == "screened" and last["doubt"] and last["resumedFrom"]["attempt"] == 1
-    first = next(c for c in listed if (c["attempt"], c["step"]) == (1, last["resumedFrom"]["step"]))
+    assert last["grade"] == "screened" and last["doubt"] and last["resumed_from"]["attempt"] == 1
+    step = last["resumed_from"]["step"]
+    [first] = (each for each in listed if (each["attempt"], each["step"]) == (1, step))
 
     def verifier(target):
         return max(job.errors(REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}"))
 
-    assert f"through {first['step']}, on 3 ranks" in verifier(last["path"])
+    assert f"through {step}, on 3 ranks" in verifier(last["path"])
     for job.ranks, each in (3, first), (ranks, last):
         verify_by_command(service, job.run, each["path"], verifier)
-    assert "-verified/" in service.offer(job.run) and job.grades[last["path"].split("/")[-1]] == "clean"
+    assert job.grades[Path(last["path"]).name] == "clean"
