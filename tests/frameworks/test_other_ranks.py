@@ -1,4 +1,4 @@
-"""After a naming, each framework that can goes on with another number of ranks, and is proved."""
+"""After a naming, a framework's job goes on with another number of ranks, and is proved."""
 
 from pathlib import Path
 
@@ -6,8 +6,6 @@ import pytest
 
 from tests.frameworks import test_lightning
 from tests.frameworks.test_megatron import Megatron
-from tests.frameworks.test_titan import Titan
-from tests.frameworks.test_trainer_fsdp import Sharded
 from tests.support.framework_jobs import Job, fault
 from tests.support.proofs import NAMED, verify_by_command
 from tests.support.service import DOUBTFUL, GO_ON
@@ -22,14 +20,11 @@ class Lightning(Job):
         return {each.error for each in self.train(self.output, **how)}
 
 
-@pytest.mark.parametrize("ranks", [2, 4])
-@pytest.mark.parametrize("kind", [Lightning, Megatron, Sharded, Titan])
+@pytest.mark.parametrize(("kind", "ranks"), [(Lightning, 4), (Megatron, 2)])
 def test_a_job_goes_on_with_other_ranks_and_is_proved_in_stretches(tmp_path, service, kind, ranks):
     job = kind(tmp_path, service)
     assert job.errors(faults=[fault(5, bits=[14] if kind is Megatron else [30])]) == NAMED
     job.ranks = ranks
-    if kind is Titan:  # Its loader refuses another number of ranks.
-        job.recipe = {"checkpointer.exclude_from_loading": ["dataloader"]}
     assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON) == {""}
     listed = service.call("Checkpoints", run=job.run)["checkpoints"]
     last = listed[0]

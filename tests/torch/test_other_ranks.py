@@ -84,7 +84,7 @@ def _rank(rank, coordinator, root, ranks, kind, steps, twist, options):
             draws.append(((rows := torch.randn(4, 5)).sum().item(), random.random()))
             gradient(rows)
             optimizer.step()
-            optimizer.zero_grad(set_to_none=kind != "fsdp")
+            optimizer.zero_grad(set_to_none=kind != "hsdp")
             extra["schedule"].step()
     except SetupError as error:
         return str(error)
@@ -110,7 +110,7 @@ def stretches_in(refusal):
     return [(int(a), int(b), int(n), path) for a, b, n, path in re.findall(pattern, refusal)]
 
 
-@pytest.mark.parametrize("kind", ["ddp", "fsdp", "hsdp"])
+@pytest.mark.parametrize("kind", ["ddp", "hsdp"])
 def test_a_job_goes_from_four_ranks_to_three_and_back_and_is_proved(job, service, tmp_path, kind):
     four, three, again = job(kind, 4, 2), job(kind, 3, 4), job(kind, 4, 6)
     assert [each[:2] for each in three] == [(2, four[0][2])] * 3

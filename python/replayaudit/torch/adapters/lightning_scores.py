@@ -79,7 +79,7 @@ class Scores:
         """Reads what the proof before has left with its copy."""
         with contextlib.suppress(FileNotFoundError, ValueError):
             ranks = json.loads((sidecar_folder(start) / _FILE).read_text())
-            self._last = [_Score(*each) for each in ranks[self._trainer.global_rank]]
+            self._last = [_Score(*each) for each in ranks[self._trainer.global_rank % len(ranks)]]
             self._before |= {(each.saver, each.value) for each in self._last}
 
     def gather_notes(self) -> None:
