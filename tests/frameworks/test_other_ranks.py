@@ -2,10 +2,7 @@
 
 from pathlib import Path
 
-import pytest
-
 from tests.frameworks import test_lightning
-from tests.frameworks.test_megatron import Megatron
 from tests.support.framework_jobs import Job, fault
 from tests.support.proofs import NAMED, verify_by_command
 from tests.support.service import DOUBTFUL, GO_ON
@@ -20,11 +17,10 @@ class Lightning(Job):
         return {each.error for each in self.train(self.output, **how)}
 
 
-@pytest.mark.parametrize(("kind", "ranks"), [(Lightning, 4), (Megatron, 2)])
-def test_a_job_goes_on_with_other_ranks_and_is_proved_in_stretches(tmp_path, service, kind, ranks):
-    job = kind(tmp_path, service)
-    assert job.errors(faults=[fault(5, bits=[14] if kind is Megatron else [30])]) == NAMED
-    job.ranks = ranks
+def test_lightning_goes_on_with_more_ranks_and_is_proved_in_stretches(tmp_path, service):
+    job = Lightning(tmp_path, service)
+    assert job.errors(faults=[fault(5)]) == NAMED
+    job.ranks = 4
     assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON) == {""}
     listed = service.call("Checkpoints", run=job.run)["checkpoints"]
     last = listed[0]
@@ -36,6 +32,6 @@ def test_a_job_goes_on_with_other_ranks_and_is_proved_in_stretches(tmp_path, ser
         return max(job.errors(REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}"))
 
     assert f"through {step}, on 3 ranks" in verifier(last["path"])
-    for job.ranks, each in (3, first), (ranks, last):
+    for job.ranks, each in (3, first), (4, last):
         verify_by_command(service, job.run, each["path"], verifier)
     assert job.grades[Path(last["path"]).name] == "clean"

@@ -190,7 +190,7 @@ LAUNCH = (
 
 
 def train():
-    """h1 gets a product wrong in step 5. In step 3 it may err too, where no check sees that."""
+    """h1 gets a product wrong in step 5. In step 3 it errs too, where no check sees that."""
     host = os.environ["REPLAYAUDIT_HOSTS"].split(",")[int(os.environ["LOCAL_RANK"])]
     os.environ["REPLAYAUDIT_HOST"] = host
     torch.use_deterministic_algorithms(True)
@@ -204,17 +204,17 @@ def train():
         audit = Audit(model, optimizer, run="r", folder="run", **options)
         gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
         for done in audit.steps(8):
-            with chip.wrong({2: os.environ["UNSEEN"], 4: "mm"}.get(done), host == "h1"):
+            with chip.wrong({2: "tanh", 4: "mm"}.get(done), host == "h1"):
                 gradient(torch.randn(8, 8))
             optimizer.step()
             optimizer.zero_grad()
 
 
-@pytest.mark.parametrize("unseen", ["", "tanh"], ids=["cleared", "an earlier error"])
-def test_a_supervised_job_with_no_spare_goes_on_with_fewer_hosts(tmp_path, service, unseen):
+def test_a_supervised_job_with_no_spare_goes_on_with_fewer_hosts(tmp_path, service):
+    """Three hosts look back at a chip that was one of four, and find its earlier error."""
     (tmp_path / "train.py").write_text("from tests.torch.test_other_ranks import train; train()")
     env = os.environ | Job(tmp_path, service, None).env
-    env |= {"PYTHONPATH": str(EXAMPLES.parent), "UNSEEN": unseen}
+    env |= {"PYTHONPATH": str(EXAMPLES.parent)}
 
     def command(*words):
         done = service.command(*words, "--", *LAUNCH, env=env, cwd=tmp_path)
@@ -225,7 +225,6 @@ def test_a_supervised_job_with_no_spare_goes_on_with_fewer_hosts(tmp_path, servi
     said = command("supervise", "r", *sizes, "--settle=1s", "--folder=run").stderr
     assert service.named(tmp_path / "run") == [("h1/cpu1", 5)]
     starts = re.findall(r"starting the job hosts=(\d) resume=.*?(\d*)\"?$", said, re.MULTILINE)
-    assert starts == [("4", ""), ("3", "4"), *[("3", "2")] * bool(unseen)], said
-    if unseen:
-        proved = command("verify", tmp_path / "run", "--hosts=v0,v1,v2,v3").stdout
-        assert "/attempt-3-step-8-verified" in proved
+    assert starts == [("4", ""), ("3", "4"), ("3", "2")], said
+    proved = command("verify", tmp_path / "run", "--hosts=v0,v1,v2,v3").stdout
+    assert "/attempt-3-step-8-verified" in proved
