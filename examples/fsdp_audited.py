@@ -26,6 +26,7 @@ def forward_backward(micro_batches):
     return loss
 
 
+loss = None  # if no step is left to take
 for step in audit.steps(STEPS):
     loss = forward_backward(batches(step, device))
     torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

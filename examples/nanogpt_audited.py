@@ -25,6 +25,7 @@ def get_batch():
 X = get_batch()
 extra = {"prefetched": Variables(globals(), "X")}
 audit = Audit(model, optimizer, run="gpt", folder="checkpoints", checkpoint_every=5, extra=extra)
+loss = None  # if no step is left to take
 for step in audit.steps(STEPS):
     for group in optimizer.param_groups:
         group["lr"] = 1.5e-3 * (1 + math.cos(math.pi * step / STEPS))

@@ -21,6 +21,7 @@ def get_batch():
 
 
 X = get_batch()
+loss = None  # if no step is left to take
 for step in range(STEPS):
     for group in optimizer.param_groups:
         group["lr"] = 1.5e-3 * (1 + math.cos(math.pi * step / STEPS))

@@ -64,7 +64,8 @@ def show(model, loss):
         whole = each.full_tensor() if isinstance(each, DTensor) else each
         weights.update(whole.detach().cpu().numpy().tobytes())
     if dist.get_rank() == 0:
-        print(f"loss {loss.item():.4f}, weights {weights.hexdigest()[:16]}")
+        said = "no step taken" if loss is None else f"loss {loss.item():.4f}"
+        print(f"{said}, weights {weights.hexdigest()[:16]}")
     # Gloo's threads abort the process if they still hold a tensor when Python shuts down.
     dist.barrier()
     time.sleep(0.5)

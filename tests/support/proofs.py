@@ -10,6 +10,7 @@ from subprocess import PIPE, Popen
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from replayaudit.torch.checkpoint.doubtful_exports import MARK
 from tests.support.service import BINARY
 
 NAMED = {"StoppedError: replays went against h1/cpu1"}
@@ -46,7 +47,8 @@ def flip_at(step, rank):
 
 
 def files_in(folder):
-    paths = (each for each in folder.rglob("*") if each.is_file())
+    """All but the audit's folder, and the marks that a failed proof puts on exports."""
+    paths = (p for p in folder.rglob("*") if p.is_file() and not p.match(f"*{MARK}"))
     return {p: p.read_bytes() for p in paths if "replayaudit" not in p.relative_to(folder).parts}
 
 
@@ -81,7 +83,7 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
     assert errors(REPLAYAUDIT_HOST="new{rank}") == {""}
     with following(job, errors) as verify:
         assert verify(bad, "v") == {""}
-    assert job.grades[bad.name] == "clean"
+    assert job.grades[bad.name] == "clean" and not list(job.output.rglob(f"*{MARK}"))
 
 
 @contextlib.contextmanager
