@@ -6,18 +6,12 @@ They differ only in which tests and seeds they run. A test is equally strict in 
 
 def pytest_addoption(parser):
     group = parser.getgroup("adversarial tests")
-    group.addoption(
-        "--long",
-        action="store_true",
-        help="use the long ranges of seeds, and add the slow tests",
-    )
     group.addoption("--seeds", metavar="FIRST-LAST", help="use these seeds in every seeded test")
 
 
 def pytest_configure(config):
     for marker in (
         "seeds(short, long): the ranges, as FIRST-LAST, for a test that takes `seed` or `seeds`",
-        "slow: takes too long for CI, so it runs only with --long",
         "alone: needs an idle machine, so make runs it after the others, by itself",
     ):
         config.addinivalue_line("markers", marker)
@@ -39,9 +33,3 @@ def pytest_generate_tests(metafunc):
 def pytest_ignore_collect(collection_path, config):
     """Even listing PyTorch's own operators is slow, and needs the package `expecttest`."""
     return (collection_path.name == "test_operators.py" and not config.option.long) or None
-
-
-def pytest_collection_modifyitems(config, items):
-    if not config.option.long:
-        config.hook.pytest_deselected(items=[i for i in items if i.get_closest_marker("slow")])
-        items[:] = [item for item in items if not item.get_closest_marker("slow")]

@@ -67,6 +67,24 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.outcome() == plain.outcome()
 
 
+@pytest.mark.slow
+def test_a_job_with_expert_parallelism_names_its_chip_and_keeps_its_bits(tmp_path, service):
+    experts = {
+        "num_moe_experts": 4,
+        "expert_model_parallel_size": 2,
+        "moe_token_dispatcher_type": "alltoall",
+        "add_bias_linear": False,
+    }
+    plain, job = (Megatron(tmp_path / n, service, 4, TransformerConfig=experts) for n in "ab")
+    assert plain.errors(audited=False) == {""}
+    assert job.errors(faults=[fault(6, bits=[14])]) == STOPPED
+    assert job.named == [("h1/cpu1", 6)]
+    assert job.grades == {"iter_2": "screened", "iter_4": "screened"}
+
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
+    assert (job.grades["iter_8"], job.outcome()) == ("screened", plain.outcome())
+
+
 @computed_once
 def unaudited(tmp_path_factory):
     job = Megatron(tmp_path_factory.mktemp("unaudited"), None)

@@ -9,11 +9,13 @@ import json
 import os
 import warnings
 from dataclasses import dataclass, replace
+from functools import partial
 from types import SimpleNamespace
 
 import torch
 import torch.nn.functional as F
 from torch.distributed import ReduceOp
+from torch.nn.attention.flex_attention import create_block_mask
 
 C10D = torch.library.Library("c10d", "IMPL")
 
@@ -39,6 +41,13 @@ def attention(q, k, v, starts, *_, scale, enable_gqa=False, **__):
     q, k, v = (each.transpose(0, 1)[None] for each in (q, k, v))
     out = F.scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa)
     return out[0].transpose(0, 1)
+
+
+def flex_attention(q, k, v, *, block_mask, scale, enable_gqa, **_):
+    """Stands for the compiled kernel, which has no backward pass on a CPU."""
+    rows, columns = torch.arange(q.shape[2])[:, None], torch.arange(k.shape[2])
+    mask = block_mask.mask_mod(torch.tensor(0), torch.tensor(0), rows, columns)
+    return F.scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa), None
 
 
 def with_out_dtype(product):
@@ -87,7 +96,8 @@ def patch():
     from torchtitan.components.checkpointer import dcp
     from torchtitan.models.common.attention import attention as kernels
 
-    kernels.varlen_attn = attention
+    kernels.varlen_attn, kernels._compiled_create_block_mask = attention, create_block_mask
+    kernels.FlexInnerAttention.compiled_flex_attn = staticmethod(flex_attention)
     staging = dcp.StagingOptions  # It still stages on a thread, and writes from another process.
     dcp.StagingOptions = lambda **given: staging(**given | {"use_non_blocking_copy": False})
     torch.mm, torch.addmm = with_out_dtype(torch.mm), with_out_dtype(torch.addmm)
@@ -129,6 +139,31 @@ def llama_with_its_own_transport():
     return apply_transforms(llama(), [AsyncTensorParallelTransform(**how)])
 
 
+def llama_with_flex_attention():
+    """Under context parallelism it gathers the keys and values."""
+    from torchtitan.models.common.attention.cp_attention import AllGatherKVFlexInnerAttention
+    from torchtitan_recipes.tests.models.llama3 import llama3_debugmodel
+
+    config = cut_down(partial(llama3_debugmodel, attn_backend="flex"))
+    for layer in config.model.layers:
+        layer.attention.inner_attention.block_size = 8
+    return with_attention(config, AllGatherKVFlexInnerAttention)
+
+
+def llama_with_ulysses():
+    """Its ranks swap tokens for heads around each attention."""
+    from torchtitan.models.common.attention.cp_attention import UlyssesVarlenInnerAttention
+
+    return with_attention(llama(), UlyssesVarlenInnerAttention)
+
+
+def with_attention(config, kind):
+    from torchtitan.config.transform import ContextParallelTransform, apply_transforms
+
+    transform = ContextParallelTransform(inner_attention_map={kind.__bases__[-1]: kind})
+    return apply_transforms(config, [transform] * (config.parallelism.context_parallel_degree > 1))
+
+
 def experts():
     """TorchTitan's debug Qwen3 with experts, of which it gets fewer and smaller ones."""
     from torchtitan.models.qwen3 import flavors
@@ -166,7 +201,8 @@ def cut_down(recipe):
 
     fields = [(*k.split("."), v) for k, v in json.loads(os.environ.get("RECIPE", "{}")).items()]
     split = ParallelismConfig(**{name: v for part, name, v in fields if part == "parallelism"})
-    config = recipe(seq_len=32, parallelism=split)
+    # Context parallelism is valid only once `with_attention` has changed the model.
+    config = recipe(seq_len=32, parallelism=replace(split, context_parallel_degree=1))
     config.model.layers = config.model.layers[:2]
     config.tokenizer, config.hf_assets_path = Bytes.Config(), "."
     packing = config.dataloader.dataset

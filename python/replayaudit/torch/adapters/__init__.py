@@ -3,7 +3,7 @@
 Call `install` at the top of the script, or start the script with `-m replayaudit.launch`. See
 docs/frameworks.md.
 
-Each module here is the adapter for one framework: trainer.py (Hugging Face), lightning.py,
+Each framework has its adapter here: trainer.py and accelerate.py (Hugging Face), lightning.py,
 titan.py, deepspeed.py and megatron.py. It is imported only once the job imports that framework. It
 then wraps the framework's methods so that they drive a `FrameworkAudit`. To write another, start
 from titan.py, which is the simplest.
@@ -56,6 +56,7 @@ class Adapter(NamedTuple):
 #: By the framework's module whose import installs the adapter.
 ADAPTERS = {
     "transformers.trainer": Adapter("trainer", "transformers", "5.27"),
+    "accelerate.accelerator": Adapter("accelerate", "accelerate", "1.16"),
     "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", "2.6"),
     "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", "0.20"),
     "torchtitan.trainer": Adapter("titan", "torchtitan", "0.4"),

@@ -9,7 +9,8 @@ import contextlib
 import functools
 import importlib
 import inspect
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from itertools import chain
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -22,7 +23,7 @@ from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import exports
-from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import Plan
@@ -30,7 +31,6 @@ from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.state.formats import read_torch
 from replayaudit.torch.state.training import fingerprint_of
 
-_WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint", "save_16bit_model")
 #: The engine does not know where the script will save, so a run is known by the folder that it
 #: loads. This file in the audit's folder says that a job saved in another. The next job that loads
 #: from there may then be a restart, or another experiment.
@@ -57,7 +57,7 @@ def install(**options: Any) -> None:
         make(engine, *args, **kwargs)
         if engine.basic_optimizer:  # or it only infers, as a reference model does
             adapter = AuditedEngine(engine, options)
-            for name in _WRAPPED:
+            for name in adapter.wrapped:
                 setattr(engine, name, functools.partial(adapter.call, name, getattr(engine, name)))
 
     base.__init__ = audited
@@ -85,12 +85,15 @@ class _Masters(torch.optim.Optimizer):
 
 
 class AuditedEngine(Framework):
-    """Wraps the engine's methods in `_WRAPPED`.
+    """Wraps the engine's methods in `wrapped`.
 
     Each wrapper gets the original as its first argument.
     """
 
     audit: Driven
+    wrapped: Sequence[str] = (
+        *("forward", "step", "load_checkpoint", "save_checkpoint", "save_16bit_model"),
+    )
     verifiable, saves_random_state = True, False
     compared_files = "*mp_rank_*_model_states.pt", "*mp_rank_*_optim_states.pt"
 
@@ -104,10 +107,10 @@ class AuditedEngine(Framework):
     def contents(self) -> Mapping[str, Any]:
         engine, scheduler = self._engine, self._engine.lr_scheduler
         whole = not engine.zero_optimization_partition_weights()
-        weights = engine.module.named_parameters() if whole else ()
+        weights, frozen = engine.module.named_parameters() if whole else (), self._without_masters()
         return {
             "global_steps": engine.global_steps,
-            "module": dict(weights),
+            "module": {name: each for name, each in weights if name not in frozen},
             "lr_scheduler": scheduler and scheduler.state_dict(),
             "optimizer_state_dict": engine.optimizer.state_dict(),
         }
@@ -162,7 +165,7 @@ class AuditedEngine(Framework):
         if name == "load_checkpoint" and not self._started:
             return self.load_checkpoint(original, *args, **kwargs)
         if name != "forward" or torch.is_grad_enabled():
-            self._start()
+            self.start()
             if hasattr(self, "_masters"):
                 return getattr(self, name)(original, *args, **kwargs)
         return original(*args, **kwargs)
@@ -209,7 +212,7 @@ class AuditedEngine(Framework):
             universal = universal and not any(path.glob("*zero_pp_rank_*_optim_states.pt"))
             with mock.patch.object(self._engine, "load_universal_checkpoint", lambda: universal):
                 loaded = load(str(path.parent), path.name, *args, **kwargs)
-        self._start()
+        self.start()
         return loaded
 
     def save_checkpoint(
@@ -222,12 +225,8 @@ class AuditedEngine(Framework):
             with contextlib.suppress(OSError) if self.audit.failure else contextlib.nullcontext():
                 write_file(self._folder / _SAVED_ELSEWHERE, b"")
         with self.audit.saving(Path(save_dir) / name) as pending:
-            if pending.expected and self._engine.save_non_zero_checkpoint:
-                call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
-                more = self._also_written(with_frozen := not call.get("exclude_frozen_parameters"))
-                if not with_frozen and (lost := self._frozen().items() - self._at_start.items()):
-                    pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
-                pending.expect_too(more, self._engine.global_rank, _classes())
+            call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
+            self.expect_the_rest(pending, with_frozen=not call.get("exclude_frozen_parameters"))
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 
     def save_16bit_model(
@@ -241,14 +240,26 @@ class AuditedEngine(Framework):
             self.audit.note_weights(file)
         return saved
 
+    def expect_the_rest(self, pending: Pending, with_frozen: bool) -> None:
+        """Adds what depends on the arguments of a save."""
+        if pending.expected and self._engine.save_non_zero_checkpoint:
+            if not with_frozen and (lost := self._frozen().items() - self._at_start.items()):
+                pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
+            more = self._also_written(with_frozen)
+            pending.expect_too(more, self._engine.global_rank, _classes())
+
+    def _without_masters(self) -> dict[str, Any]:
+        """The weights that are not trained, and so may be left out of a checkpoint."""
+        zero, sharded = self._engine.optimizer, self._engine.zero_optimization_partition_weights()
+        groups = "bf16_groups" if _sums_in_float32(self._engine) else "bit16_groups"
+        trained = set(map(id, chain(*getattr(zero, "fp16_groups" if sharded else groups))))
+        return {n: p for n, p in self._engine.module.named_parameters() if id(p) not in trained}
+
     def _frozen(self) -> dict[str, int]:
-        """Fingerprints ZeRO 3's shards that have no master weights, and so may be left out."""
-        if not self._engine.zero_optimization_partition_weights():  # `contents` has every weight.
-            return {}
-        trained = {id(each) for group in self._engine.optimizer.fp16_groups for each in group}
-        weights = self._engine.module.named_parameters()
+        """Fingerprints this rank's part of each of those."""
+        parts = {n: getattr(p, "ds_tensor", p) for n, p in self._without_masters().items()}
         with unwatched():
-            return {n: fingerprint_of(p.ds_tensor) for n, p in weights if id(p) not in trained}
+            return {name: fingerprint_of(each) for name, each in parts.items()}
 
     def _also_written(self, with_frozen: bool) -> dict[str, Any]:
         """What a rank puts in the model's file besides `contents`. Its buffers may be its own."""
@@ -256,6 +267,8 @@ class AuditedEngine(Framework):
         buffers = dict(module.named_buffers(remove_duplicate=False))
         more: dict[str, Any] = {n: getattr(engine, n) for n in ("global_samples", "skipped_steps")}
         more["module"] = {n: each for n, each in module.state_dict().items() if n in buffers}
+        if with_frozen and not engine.zero_optimization_partition_weights():
+            more["module"] |= self._without_masters()
         if with_frozen and engine.zero_optimization_partition_gradients():
             fragments = engine._get_zero_frozen_param_attributes(engine._get_param_fragment_func)
             more["frozen_param_fragments"] = fragments
@@ -266,16 +279,16 @@ class AuditedEngine(Framework):
         self._folder = Path(options["folder"]).absolute()
         self.audit = audit_for(self, self._engine.device, options)
         atexit.register(self.audit.close)
-        self.audit.refuse(self._unsupported())
+        self.audit.refuse(self.unsupported())
 
-    def _start(self) -> None:
+    def start(self) -> None:
         if not self._started:
             self._started, engine = True, self._engine
             if not hasattr(self, "audit"):
                 if is_report_only(self._options) and not adapters.chosen_folder(self._options):
                     return  # Its first update says that it is unaudited.
                 self._make_audit(self._given_folder())
-            if self._unsupported():
+            if self.unsupported():
                 return
             model, self._masters = engine.module, _Masters(engine)
             if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
@@ -297,7 +310,7 @@ class AuditedEngine(Framework):
             )
         return folder
 
-    def _unsupported(self) -> str:
+    def unsupported(self) -> str:
         engine = self._engine
         offloads = engine.zero_offload_optimizer() or engine.zero_offload_param()
         parallel = engine.pipeline_parallelism or engine.has_moe_layers or engine.mpu

@@ -28,6 +28,7 @@ from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.lookback.replayer import Replayer
 from replayaudit.torch.state import formats
+from replayaudit.torch.state.gathered import finish_gathers
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
 _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"
@@ -140,9 +141,11 @@ class AuditedLoop(Framework):
     def derived(self, name: str) -> bool:
         """Gated layers are saved in halves, and Adam's step counts as one number.
 
-        The optimizer's `shard_float16_groups` are views of the model's weights.
+        The optimizer's `shard_float16_groups` are views of the model's weights. So is all that the
+        state has of weights whose gathers overlap.
         """
         otherwise = ".linear_fc1." in name or ".shard_float16_groups." in name
+        otherwise |= name.startswith("model.") and self._models[0].use_forward_hook
         return otherwise or name.endswith((".step", *_SCRATCH))
 
     def may_begin_again(self) -> bool:
@@ -237,6 +240,7 @@ class AuditedLoop(Framework):
             return save(**call)
         self._start()
         self._begin_first_save()
+        finish_gathers(self._models)  # Or the replicas would save different, outdated weights.
         self._to_save, request = call["sharded_state_dict"], None
         with self.audit.saving(call["checkpoint_dir"]) as pending:
             self._to_save = {}
@@ -309,11 +313,12 @@ class AuditedLoop(Framework):
     def _unsupported(self) -> str:
         model, settings = self._models[0], self._optimizer.config
         config, sums = model.config, model.ddp_config
-        others = config.context_parallel_size, config.expert_model_parallel_size
-        if max(others) > 1 or sums.use_megatron_fsdp:
-            return "Megatron can be audited only with its DDP, and tensor and pipeline parallelism"
-        if sums.overlap_param_gather or settings.optimizer_cpu_offload:
-            return "overlap_param_gather and optimizer_cpu_offload cannot be audited; turn them off"
+        if sums.use_megatron_fsdp or settings.optimizer_cpu_offload:
+            return "Megatron's FSDP and optimizer_cpu_offload cannot be audited; turn them off"
+        if config.expert_model_parallel_size > 1 and config.moe_token_dispatcher_type != "alltoall":
+            return 'to audit expert parallelism, set moe_token_dispatcher_type="alltoall"'
+        if settings.overlap_param_gather_with_optimizer_step:
+            return "overlap_param_gather_with_optimizer_step cannot be audited; turn it off"
         if config.cuda_graph_impl != "none" or config.fp8 or config.fp4:
             return "CUDA graphs, fp8 and fp4 hide their operators; turn them off"
         return ""

@@ -1,4 +1,4 @@
-"""Audits TorchTitan's `Trainer`, with data, tensor, pipeline and expert parallelism."""
+"""Audits TorchTitan's `Trainer`, with data, tensor, context, pipeline and expert parallelism."""
 
 import contextlib
 import copy
@@ -17,7 +17,9 @@ from torchtitan.training_engine import TrainingEngine
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import audit_for
+from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.kernels.operator import is_deterministic
 from replayaudit.torch.state.formats import read_distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
@@ -67,6 +69,9 @@ class AuditedTitan(Framework):
         self._position: dict[str, Any] = {}
         self._weights_from: list[str] = []
         self._finished = False
+        # A mesh over all ranks uses the default group, which does not say what it is for.
+        if (split := self._engine.parallelism_context).cp_enabled:
+            note_shared_batch(split.get_mesh("cp").get_group())
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -115,8 +120,6 @@ class AuditedTitan(Framework):
         engine, config, checkpointer = self._engine, self._config, self._checkpointer
         if type(engine) is not TrainingEngine:
             return f"TorchTitan's {type(engine).__name__} cannot be audited; use TrainingEngine"
-        if engine.parallelism_context.cp_enabled:
-            return "context parallelism is not supported; set parallelism.context_parallel_degree=1"
         if engine._forward_backward_cuda_graph_enabled or config.optim.enable_cuda_graph:
             return "a CUDA graph hides its operators; set training.disable_cuda_graphs = True"
         if config.training.preprocess_microbatch_groups_lazily:
@@ -127,8 +130,11 @@ class AuditedTitan(Framework):
         kinds = {kind.__name__ for each in modules for kind in type(each).__mro__}
         if hidden := kinds & _OWN_TRANSPORT:
             return f"{min(hidden)} hides its messages; remove the transform that adds it"
-        if "FlexInnerAttention" in kinds:
-            return "FlexAttention's masks cannot be fingerprinted; use attn_backend='varlen'"
+        if "FlexInnerAttention" in kinds and is_deterministic() and not config.debug.deterministic:
+            return (
+                "its FlexAttention picks kernels by timing, so no proof could pass. Set "
+                "debug.deterministic, or else REPLAYAUDIT_DETERMINISTIC=0"
+            )
         if checkpointer and type(checkpointer) is not CheckpointManager:
             return "only the default CheckpointManager's checkpoints can be certified"
         if not checkpointer:
