@@ -8,7 +8,7 @@ import pytest
 from tests.frameworks.test_trainer_fsdp import shard_on_cpu
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import NAMED
-from tests.support.service import DOUBTFUL, GO_ON
+from tests.support.service import DOUBTFUL
 
 SCRIPT = EXAMPLES / "accelerate_loop.py"
 
@@ -66,7 +66,8 @@ def test_a_script_that_names_a_tainted_state_is_told_which_to_load(tmp_path, ser
     assert job.grades == {"checkpoint_3": "screened", "checkpoint_6": "tainted"}
     [error] = errors(job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL))
     assert "checkpoint_6 is tainted" in error
-    [error] = errors(job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON))
+    older = {"REPLAYAUDIT_RESUME": str(output / "checkpoints/checkpoint_3")}
+    [error] = errors(job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **older))
     assert f"have the script load {output}/checkpoints/checkpoint_3" in error
 
 
