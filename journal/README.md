@@ -59,6 +59,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A smaller step log, in fewer files](a-smaller-step-log.md) |
 | | [One tree for all of the audit's messages](one-tree-for-all-ranks.md) |
 | | [Where the time goes at 4,096 ranks](where-the-time-goes.md) |
+| | [Old step logs are packed, and deleted only behind proofs](old-step-logs.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
@@ -106,6 +107,9 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Timing the cheaper step](timing-the-cheaper-step.md) |
 | | [Bringing back the cheaper step: what 0.4.0.dev8 gained, and how it was checked](bringing-back-the-cheaper-step.md) |
 | | [One glance says that the audit is on, what it covers and what it costs](one-glance.md) |
+| | [Loops on Accelerate, and `Trainer` with DeepSpeed](accelerate-and-trainer-with-deepspeed.md) |
+| | [Overlapped gathers, and context parallelism](overlapped-gathers-and-context-parallelism.md) |
+| | [The whole story at 4,096 ranks and beyond](the-whole-story-at-scale.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |

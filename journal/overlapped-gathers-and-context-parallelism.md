@@ -22,6 +22,8 @@ So copies of a norm's weight across tensor-parallel ranks are compared only in c
 A script that saves without gathering first would save outdated weights, and different ones on each replica. The adapter finishes the gathers for it.
 `overlap_param_gather_with_optimizer_step` stays refused: a gather would be writing the buffer as the audit holds it.
 
+As this was ported, a chip that failed a checksum went unnamed. A newer rule excuses a call whose weights changed during the step, and it compared the whole weights with the fingerprints of the own parts. It now takes the own parts too.
+
 ## Context parallelism
 
 Its ranks hold the same weights, so they were taken for replicas. Where they pass keys round a ring, or swap tokens for heads, the single messages and all-to-alls already showed otherwise.

@@ -248,6 +248,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone DDP replica failed its first sample](a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect cast no doubt on other runs](a-suspect-casts-no-doubt-on-other-runs.md)
 - [A lone suspect's later steps were recommended](kept-suspects-steps-are-recommended.md)
+- [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](loop-new-group-cannot-resume.md)
 - [A loop that ended by `break` or `zip` dropped a wrong update](break-drops-a-wrong-update.md)
@@ -300,6 +301,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A purge of old files stranded a run](purge-strands-a-run.md)
 - [A PyTorch job on IPv6 could not start](a-job-on-ipv6-cannot-start.md)
 - [A query by root locked the owner out of a run](a-query-by-root-locks-the-owner-out-of-a-run.md)
+- [A race in a replicated update made a healthy host the lone suspect](a-race-in-a-replicated-update.md)
 - [A race in the backward pass stopped a healthy job if it showed late, or in one batch](a-late-race-stops-a-healthy-job.md)
 - [A rank with other settings, or a thread's write, got a healthy chip named](a-rank-with-other-settings-is-named.md)
 - [A rare augmentation got a healthy chip named](rare-augmentation-gets-a-healthy-chip-named.md)
@@ -475,6 +477,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An empty mount point made every checkpoint count as deleted](empty-mount-point-loses-every-checkpoint.md)
 - [An empty NumPy array tainted a Lightning checkpoint](an-empty-array-taints-a-checkpoint.md)
 - [An error in a second network was taken for harmless](an-error-in-a-second-network-is-excused.md)
+- [An error that made the script raise was held against no chip](an-error-that-crashes-the-script.md)
 - [An evaluation stopped a healthy FSDP2 job](an-uneven-evaluation-makes-a-suspect.md)
 - [An exact run that began through a symbolic link skipped the other run's marks](an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](exact-trainer-starts-over-without-a-path.md)
@@ -625,6 +628,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The launcher left FlashAttention and Transformer Engine free to race](attention-libraries-are-not-deterministic.md)
 - [The ledger's quota had no alert](the-quota-has-no-alert.md)
 - [The library took notes that it could not read for none](unreadable-notes-pass-for-none-in-the-library.md)
+- [The mark of an export did not follow its doubt](marks-of-exports-go-stale.md)
 - [The new run after a lost secret forgot its past](a-run-after-a-lost-secret-forgets-its-past.md)
 - [The note of a failed save condemned later files of that name](a-failed-saves-note-condemns-later-files.md)
 - [The order to resume made equal arguments differ, which excused a fault](the-order-to-resume-excuses-a-fault.md)

@@ -11,7 +11,7 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.fsdp import fully_shard
 
-from replayaudit.torch import Framework, FrameworkAudit, adapters
+from replayaudit.torch import Framework, FrameworkAudit, Plan, adapters
 from replayaudit.torch.state.formats import read_distributed
 
 output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
@@ -19,6 +19,9 @@ output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:
 
 class Loop(Framework):
     step, writing, reads_in_background = 0, None, True
+
+    def plan(self):
+        return Plan()
 
     def contents(self):
         weights, moments = get_state_dict(model, optimizer)

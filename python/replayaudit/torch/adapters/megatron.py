@@ -27,6 +27,7 @@ from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.lookback.replayer import Replayer
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state import formats
 from replayaudit.torch.state.gathered import finish_gathers
 
@@ -137,6 +138,10 @@ class AuditedLoop(Framework):
             for each in dicts.nested_values(self._to_save)
             if isinstance(each, mapping.ShardedObject) and mapping.is_main_replica(each.replica_id)
         }
+
+    def plan(self) -> Plan:
+        names = "clip_grad", "bf16", "fp16", "use_distributed_optimizer", "overlap_param_gather"
+        return Plan(options={name: getattr(self._optimizer.config, name) for name in names})
 
     def derived(self, name: str) -> bool:
         """Gated layers are saved in halves, and Adam's step counts as one number.

@@ -20,6 +20,7 @@ from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.kernels.operator import is_deterministic
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state.formats import read_distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
@@ -105,6 +106,11 @@ class AuditedTitan(Framework):
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         return read_distributed(path)
+
+    def plan(self) -> Plan:
+        sizes = "num_tokens_per_microbatch_per_dp_rank", "num_tokens_per_train_step"
+        training = self._config.training
+        return Plan(options={n: getattr(training, n) for n in (*sizes, "max_context_length")})
 
     def saves_in(self) -> list[Path]:
         return [Path(self._checkpointer.folder)] if self._checkpointer else []
