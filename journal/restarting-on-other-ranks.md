@@ -34,6 +34,10 @@ could be iterated, but a plain counter is a position too. So all of them need th
 Checkpoint 0 of another number of ranks is not loaded. Nothing is lost, and a proof from step 0
 begins with what the script builds, which may depend on that number.
 
+A framework reshards by itself, and its tensors are compared with its files. That too now comes
+after the first tally. The check of numbers that only some ranks have loaded rightly, such as a
+learning rate, used to be skipped here, and a misread rate then tainted the run at its first vote.
+
 ## Proving
 
 A proof needs the run's own ranks, script and kernels. So it ends where a restart changed one, and
@@ -70,6 +74,4 @@ On CPUs, with 2 to 4 ranks:
 - Every rank parses all of `.metadata`, which grows with the job.
 - A DTensor in `extra`, such as a sharded average of the weights, is refused. So is an optimizer's sharded state
   that has no weight's shape, as Adafactor's.
-- A framework's tensors are compared with its files before the first tally, and not again. If one changes in between,
-  the proof is refused, since its logs do not join up.
 - A job that has shrunk lacks the hosts to prove its earlier stretch. Without a replay log, `supervise` then repeats those steps.

@@ -63,6 +63,9 @@ if resumed := audit.resume_point():
     loop.step = state["step"]
 if mishap == "new-rate" or (mishap == "misread-rate" and dist.get_rank() == 1):
     optimizer.param_groups[0]["lr"] *= 2
+if mishap == "late-flip" and dist.get_rank() == 1:  # Just before the first tally.
+    start = audit._start
+    audit._start = lambda *args: (model[0].bias.to_local().detach().add_(1), start(*args))
 first = loop.step
 audit.start(model, optimizer, first)
 while loop.step < steps:

@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 import torch
@@ -177,6 +178,14 @@ def test_one_ranks_position_in_the_data_goes_to_other_ranks_only_by_consent(job,
 def test_a_position_in_the_data_that_all_ranks_share_goes_to_other_ranks(job):
     job("ddp", 3, 2, "shared stream")
     assert job("ddp", 2, 3, "shared stream")[0][0] == 2
+
+
+def test_a_framework_on_other_ranks_must_go_on_from_what_was_certified(tmp_path, service):
+    job = Job(tmp_path, service, Path(__file__).with_name("own_framework.py"))
+    assert job.train(tmp_path / "out", 2)[0].error == ""
+    job.ranks = 2
+    for mishap, why in ("misread-rate", "only some ranks"), ("late-flip", "does not fit this job"):
+        assert why in job.train(tmp_path / "out", 3, mishap)[0].error, mishap
 
 
 #: It has one rank on each host that it is given. Replayers start as the job does.
