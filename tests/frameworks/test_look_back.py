@@ -34,13 +34,28 @@ def test_only_the_step_of_torchtitan_with_an_unseen_error_differs(tmp_path, serv
     assert found == dict.fromkeys(range(1, 9), "matches") | {5: "differs"}
 
 
-def test_all_steps_of_lightning_match_but_one_with_an_unseen_error(tmp_path, service):
-    """A `LightningModule` can read its trainer, which the log lacks. So the doubt only stays."""
-    job = Job(tmp_path, service, EXAMPLES / "lightning_fit.py")
+@pytest.mark.parametrize(
+    ("factor", "finding"),
+    [
+        ("1", "differs"),
+        ("(self.global_step < 99)", "its replay differs, but the log lacks _trainer"),
+    ],
+    ids=["plain", "reads its trainer"],
+)
+def test_only_the_step_of_lightning_with_an_unseen_error_differs(
+    tmp_path, service, factor, finding
+):
+    text = (
+        (EXAMPLES / "lightning_fit.py")
+        .read_text()
+        .replace("return loss", f"return loss * {factor}")
+    )
+    (script := tmp_path / "train.py").write_text(text)
+    shutil.copy(EXAMPLES / "tiny.py", tmp_path)
+    job = Job(tmp_path, service, script)
     assert {each.error for each in job.train(tmp_path / "out", **UNSEEN)} == {""}
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
-    assert found.pop(5).startswith("its replay differs, but the log lacks")
-    assert list(found.values()) == ["matches"] * 11
+    assert found == dict.fromkeys(range(1, 13), "matches") | {5: finding}
 
 
 @pytest.mark.parametrize("layout", [(), (2,), (1, 2)], ids=["data", "tensor", "pipeline"])

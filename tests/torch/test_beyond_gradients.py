@@ -17,7 +17,7 @@ from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from tests.torch.logged_jobs import findings, replay, spoil
 from tests.torch.small_jobs import DDP, flip, mlp, run
 
-STEPS = 8
+STEPS, LIMIT = 8, 0
 ALL_MATCH = dict.fromkeys(range(1, STEPS + 1), "matches")
 LOGGED = {"replay_log": True, "replay_share": 0}
 
@@ -179,6 +179,44 @@ def test_a_variable_that_a_restarted_job_never_changes_has_that_jobs_value(tmp_p
 def test_a_step_that_reads_what_the_log_lacks_is_not_called_wrong(tmp_path, kept_in):
     found = looked_back(tmp_path, reads_a_limit, kept_in)
     assert found.pop(6).startswith("its replay differs, but the log lacks")
+    assert set(found.values()) == {"matches"}
+
+
+class Limited(nn.Linear):
+    """Only a method that `forward` calls reads the limit."""
+
+    def forward(self, rows):
+        return super().forward(rows[: self.count()])
+
+    def count(self):
+        return int(torch.PyTorchFileReader(self.path).get_record("limit")) if self.path else LIMIT
+
+
+def reads_out_of_sight(me, _, from_a_file):
+    global LIMIT
+    model = DDP(Limited(32, 32))
+    model.module.path = str(me.options["folder"].with_name(f"limit {me.rank}")) * from_a_file
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for done, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED)):
+        LIMIT = 6 + done // 4
+        if from_a_file:
+            (file := torch.PyTorchFileWriter(model.module.path)).write_record(
+                "limit", f"{LIMIT}", 1
+            )
+            file.write_end_of_file()
+        rows = rows if (done, me.rank) == (5, 1) else rows[:6]
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_replay_begins_with_the_variables_of_a_method_that_another_calls(tmp_path):
+    assert looked_back(tmp_path, reads_out_of_sight, False) == ALL_MATCH
+
+
+def test_a_step_whose_native_code_reads_a_file_is_not_called_wrong(tmp_path):
+    found = looked_back(tmp_path, reads_out_of_sight, True)
+    assert found.pop(6).endswith("the log lacks what native code read from a file")
     assert set(found.values()) == {"matches"}
 
 

@@ -12,7 +12,7 @@ import zstandard
 from replayaudit.torch.history import log_files
 from tests.support.ranks import on_ranks
 from tests.torch.logged_jobs import findings, job, order_replays, replay, replayer, results_in
-from tests.torch.small_jobs import run
+from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 
 ALL_MATCH = dict.fromkeys(range(1, 9), "matches")
 UNSEEN = "aten::tanh_backward"
@@ -186,3 +186,25 @@ def test_a_killed_replayer_costs_only_the_rest_of_its_stretch(faulty):
     assert list(on_ranks(1, killed_replayer, shared)) == [-signal.SIGKILL]
     on_ranks(1, replayer, shared, ["s1"], job, ("ddp", 8))
     assert findings(results_in(shared)) == dict.fromkeys(range(1, 6), "matches")
+
+
+def errs_in_products(me, faults):
+    """Unless it replays, only in step 3."""
+    is_replayer = "REPLAYAUDIT_LOOK_BACK" in os.environ
+    is_faulty = os.environ["REPLAYAUDIT_HOST"] in faults
+
+    def strike(result):
+        if is_faulty and (is_replayer or NOW["step"] == 3):
+            flip(result, 22)
+
+    override("aten::addmm", after=strike)
+    me.train(DDP(mlp()), replay_log=True, replay_share=0)
+
+
+def test_a_host_that_was_named_first_repeats_the_call_that_convicted_it(tmp_path):
+    assert run(tmp_path, errs_in_products, ["h2"]).named == {"h2"}
+    options = {"hosts": ["h2"], "stretches": [(1, 0, 2)], "script": errs_in_products}
+    [result] = replay(tmp_path, ["h2"], **options)
+    assert result["ranOtherwise"]
+    assert "the call of aten.addmm.default wrong that h2 was named for" in result["problem"]
+    assert findings(replay(tmp_path, [], **options)) == {1: "matches", 2: "matches"}

@@ -49,16 +49,26 @@ _HARMLESS: Any = (
 _OUTSIDE = (
     *("time", "time_ns", "monotonic", "perf_counter", "now", "today", "environ", "getenv"),
     *("exists", "isfile", "is_file", "stat", "getmtime", "getsize", "load_file", "safe_open"),
-    "globals",
+    *("globals", "from_file"),
 )
 #: Python's audit events for reaching outside the process begin with one of these.
 _EVENTS = "open", "os.listdir", "os.scandir", "os.system", "socket.", "sqlite3.", "subprocess."
+NATIVE_READ = "what native code read from a file"
+#: What Lightning keeps in a module, and the further names by which the script's code can read it.
+_LIGHTNINGS = {
+    "_trainer": ("trainer", "current_epoch", "global_step", "optimizers", "lr_schedulers"),
+    "_hparams": ("hparams",),
+    "_hparams_initial": ("hparams_initial",),
+}
 #: No script changes these packages' variables.
 _CONSTANT = "torch", "numpy", "math"
 
 
 class OutsideReads:
-    """Hears any library open a file or a connection. Make only one: no hook can be removed."""
+    """Hears any library open a file or a connection. Make only one: no hook can be removed.
+
+    Python does not hear native code do so, but the kernel counts each thread's reads.
+    """
 
     def __init__(self) -> None:
         self._note: Callable[[str], None] | None = None
@@ -66,19 +76,29 @@ class OutsideReads:
 
     @contextlib.contextmanager
     def noting(self, note: Callable[[str], None]) -> Iterator[None]:
-        self._note = note
+        heard = list[str]()
+        reads, self._note = _count_of_reads(), heard.append
         try:
             yield
         finally:
             self._note = None
+        if heard or _count_of_reads() > reads + 1:  # Asking is a read too.
+            note(heard[-1] if heard else NATIVE_READ)
 
     def _hear(self, event: str, args: tuple[Any, ...]) -> None:
         if (note := self._note) and event.startswith(_EVENTS):
             name = (
                 os.fsdecode(args[0]) if args and isinstance(args[0], str | bytes | PurePath) else ""
             )
-            if not name.endswith((".py", ".pyc")):
+            if not name.endswith((".py", ".pyc", ".so")):
                 note(f"what it got by {event}({name})")
+
+
+def _count_of_reads() -> int:
+    """It is 0 if the kernel keeps no such count."""
+    with contextlib.suppress(OSError, IndexError), open("/proc/thread-self/io", "rb", 0) as file:
+        return int(file.read(512).split(b"syscr:")[1].split()[0])
+    return 0
 
 
 def unlogged_read(
@@ -132,9 +152,13 @@ def unlogged_read(
     if unlike := next(filterfalse(is_as_logged, [*found, *logged]), ""):
         return f"the variable {unlike.partition(' ')[2]}"
     for prefix, module in state.named_modules:
-        names = vars(module).keys() - OF_EVERY_MODULE if is_plain_object(module) else ()
+        names = vars(module).keys() - OF_EVERY_MODULE if is_plain_object(module) else set()
         for name, value in ((name, vars(module)[name]) for name in sorted(names)):
-            if not (is_variable(value) or all(map(is_known, Packed(value).left_out))):
+            if name in _LIGHTNINGS:
+                is_whole = not snapshot.names_any([name, *_LIGHTNINGS[name]])
+            else:
+                is_whole = is_variable(value) or all(map(is_known, Packed(value).left_out))
+            if not is_whole:
                 return f"{prefix}{name}"
     return (name := snapshot.names_any(_OUTSIDE)) and f"what `{name}` gave"
 

@@ -17,6 +17,7 @@ from replayaudit.torch.history.variables import name_of
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.answering import Answering
 from replayaudit.torch.lookback.beyond_the_log import (
+    NATIVE_READ,
     OutsideReads,
     uncompared_write,
     unlogged_read,
@@ -59,8 +60,9 @@ class _Replay(NamedTuple):
     uncompared: str
     #: Something that it began with, and that rests on the chip's word.
     unvouched: str
-    #: Whether it compiled a graph, whose kernels are then missing from its path.
-    has_compiled: bool
+    #: Whether it compiled a graph, whose kernels are then missing from its path, or may have read
+    #: a file only since a library was first used.
+    was_cold: bool
 
 
 class Repeater:
@@ -95,9 +97,7 @@ class Repeater:
         replay = self._replay(log, rank, step, keeps_buckets=False)
         alike = replay.claimed[:2] == replay.got[:2]
         keeps_buckets = has_ddp and alike and replay.claimed.sent != replay.got.sent
-        if any(
-            team.gather(keeps_buckets or (replay.has_compiled and replay.claimed != replay.got))
-        ):
+        if any(team.gather(keeps_buckets or (replay.was_cold and replay.claimed != replay.got))):
             replay = self._replay(log, rank, step, keeps_buckets)
         if any(team.gather(bool(self._left_otherwise(replay) - replay.tensors))):
             more = [self._replay(log, rank, step, keeps_buckets) for _ in range(2)]
@@ -186,7 +186,8 @@ class Repeater:
             unlogged = unlogged or "the reason why the job ran other operators or kernels"
         tensors = {place[0] for place, each in self._looked_at if isinstance(each, Tensor)}
         uncompared = uncompared_write(gradient, changes, [each for _, each in self._looked_at])
-        return _Replay(claimed, got, tensors, unlogged, uncompared, unvouched, run.compiled)
+        was_cold = run.compiled or unlogged == NATIVE_READ
+        return _Replay(claimed, got, tensors, unlogged, uncompared, unvouched, was_cold)
 
     def _micro_batches(self, details: dict[str, Any]) -> Iterator[tuple[dict[str, Any], Example]]:
         """Each logged one, and the script's own that it is like. `drawn` takes those between."""

@@ -4,9 +4,12 @@ proto/replayaudit/replayer.proto describes the folder that they share.
 """
 
 import itertools
+import logging
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
+from zipfile import BadZipFile
 
 from google.protobuf import json_format
 
@@ -20,11 +23,14 @@ from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.repeating import Repeater
 from replayaudit.torch.lookback.team import RanOtherwiseError
 from replayaudit.torch.lookback.updating import Updates
+from replayaudit.torch.replay import bundle
 
 #: A replayer ends once it has had no task for so long, and looks for one so often.
 PATIENCE_S, POLL_S = 1.0, 0.05
 #: How many ranks it tries as the control, since another chip may have erred in the same step.
 CONTROLS = 2
+#: How often a host that was once named repeats each call that convicted it, before any step.
+CALL_RUNS = 100
 
 
 class Tasks:
@@ -43,6 +49,9 @@ class Tasks:
 
     def work(self, repeater: Repeater, setup: dict[str, str]) -> None:
         """Returns once no task is left. `setup` describes this process, as `preflight` does."""
+        if problem := max(self._team.gather(self._old_fault())):
+            self.report(ReplayResult(problem=problem, ran_otherwise=True))
+            return
         log = None
         for task in self._taken():
             steps = task.steps
@@ -73,6 +82,16 @@ class Tasks:
         del result.partners[self._team.seat]
         with self._results.open("a") as file:
             file.write(json_format.MessageToJson(result, indent=None) + "\n")
+
+    def _old_fault(self) -> str:
+        host = self._chip.host
+        for path in sorted(Path(self._order.folder).glob("evidence/*.call")):
+            try:
+                if operator := bundle.still_wrong(path, host, CALL_RUNS):
+                    return f"it still gets the call of {operator} wrong that {host} was named for"
+            except (OSError, ValueError, KeyError, BadZipFile) as error:
+                logging.getLogger("replayaudit").warning("%s is not tried: %s", path, error)
+        return ""
 
     def _replay(
         self, repeater: Repeater, log: AttemptLog, step: int, setup: dict[str, str]

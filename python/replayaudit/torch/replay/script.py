@@ -58,6 +58,11 @@ _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
 GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
 OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 _OF_EVERY_THREAD = frozenset(vars(threading.Thread(name="unstarted")))
+#: The methods of a module that PyTorch or Lightning may call in a micro-batch.
+_CALLED_BY_LIBRARIES = (
+    *("forward", "__call__", "training_step", "on_before_zero_grad", "optimizer_zero_grad"),
+    *("on_before_backward", "backward", "on_after_backward"),
+)
 
 
 class Change(NamedTuple):
@@ -137,7 +142,7 @@ class Snapshot:
         self._watched, self._arrays = dict[int, Tensor](), list[np.ndarray]()
         #: The tensors that it has come upon and that may get a gradient.
         self.leaves: list[Tensor] = []
-        self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
+        self._names: set[str] = {*_CALLED_BY_LIBRARIES, *(earlier._names if earlier else ())}
         #: For `variables`: each space with the keys that count, or None for all, and each cell.
         self._others, self._cells = list[tuple[Any, Any]](), list[tuple[str, CellType]]()
         self._keep_named_by(function)
@@ -421,12 +426,16 @@ class Snapshot:
             self._keep(vars(value), vars(value).keys() - _OF_EVERY_THREAD)
         elif hasattr(value, "__dict__"):
             self._keep(vars(value), None, owner=value)
-        for member in self._members_of(type(value), self._names):
-            if isinstance(member, MemberDescriptorType):  # a slot
-                with contextlib.suppress(AttributeError):  # It is empty.
-                    self._keep_slot(value, member.__name__, member.__get__(value))
-            else:
-                self._keep_contents(member, any_size=False)
+        members = self._members_of(type(value), self._names)
+        while members:
+            known = set(self._names)
+            for member in members:
+                if isinstance(member, MemberDescriptorType):  # a slot
+                    with contextlib.suppress(AttributeError):  # It is empty.
+                        self._keep_slot(value, member.__name__, member.__get__(value))
+                else:
+                    self._keep_contents(member, any_size=False)
+            members = self._members_of(type(value), self._names - known)  # those that they name
 
     def _keep_namespace(self, owner: type | ModuleType) -> None:
         """Keeps the variables that are named so far, if it is the script's class or module."""
