@@ -23,7 +23,8 @@ from tests.torch.test_lost_ranks import INNER, RANKS, kill, launch
 
 PHASES = "step", "checkpoint", "step log", "inquest", "rescue"
 #: The steps of an error that no check sees, of the first strike at a rank, and of an alarm.
-UNSEEN, STRUCK, ALARM, STEPS = 4, 8, 11, 12
+#: None follows a checkpoint, since the first step after a restart is sampled.
+UNSEEN, STRUCK, ALARM, STEPS = 5, 8, 11, 12
 CLEARED, ERRED = 0, 6
 
 
@@ -97,8 +98,9 @@ def story(root, service, phase, victim, strike, unseen):
     if strike is kill:
         assert endings == ["lost"] * (RANKS - 1)
         endings = launch(root, service, train=faulty)
-    assert endings == named or (phase == "rescue" and endings == [[]] * RANKS)  # It is refused.
-    service.catch_up(root, "spool*")
+    # A kill in a rescue or a background save may follow the conviction. No job starts then.
+    assert endings == named or (phase not in ("step", "inquest") and endings == [[]] * RANKS)
+    lost.wait_for_agents(root, cut_short=[1] * (strike is kill))
     assert {chip for chip, _ in service.named(root / "run")} == set(named[0])
 
     replayer = sys.executable, "-m", __spec__.name, root, strike.__name__
