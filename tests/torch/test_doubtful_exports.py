@@ -61,6 +61,14 @@ def test_a_mark_reaches_an_export_under_its_new_name(job, tmp_path, doubt_is_fir
     assert marks_in(tmp_path) == {f"{each}IN-DOUBT.txt" for each in names}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing follows a copy")
+def test_a_copy_of_an_export_gets_its_mark(job, tmp_path):
+    job.save("w")
+    shutil.copy("w", "copy")
+    job.folder.note_doubtful(1, 1)
+    assert marks_in(tmp_path) == {"w.IN-DOUBT.txt", "copy.IN-DOUBT.txt"}
+
+
 def test_a_sound_export_that_replaces_a_doubtful_one_has_no_mark(job, tmp_path):
     job.save("w")
     job.folder.note_doubtful(1, 1)
