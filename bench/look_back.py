@@ -106,8 +106,9 @@ def look_back(args: argparse.Namespace, root: Path, replayers: int) -> tuple[flo
 
 
 def measure_clearing(args: argparse.Namespace) -> None:
-    def say(what: str, wall_s: float, cpu_s: float, *_: float) -> None:
-        print(f"{what}: {wall_s:.1f} s, and {cpu_s:.1f} s of processor time", flush=True)
+    def say(what: str, wall_s: float, cpu_s: float, step_s: float = 0, *_: float) -> None:
+        usual = f"; rank 0's usual step took {step_s * 1e3:.0f} ms of that" * bool(step_s)
+        print(f"{what}: {wall_s:.1f} s, and {cpu_s:.1f} s of processor time{usual}", flush=True)
 
     with tempfile.TemporaryDirectory() as name:
         root = (args.keep or Path(name)).absolute()

@@ -23,11 +23,11 @@ The first two flags are only as good as the replayer that sets them, and the lib
 
 ## What is still not replayed
 
-The chip's first weights, its updates and its part in sums rest on the job's own checks, and its steps more than 20,000 before its earliest known error are excused. `status` says both with each clearance.
+The chip's first weights and its part in sums rest on the job's own checks, and its steps more than 20,000 before its earliest known error are excused. `status` says both with each clearance.
 
 | option | result |
 |---|---|
-| Replay the chip's shard of the update | It needs the summed gradient: 32 bits a weight in each step, against about 3 for the whole log. Steps would no longer be independent |
+| Replay the chip's shard of the update | It needs the summed gradient: 32 bits a weight in each step, against about 3 for the whole log. Steps would no longer be independent. [It was built later](replaying-updates.md) |
 | Work that sum out again | It takes every rank's gradient, which is `verify` |
 | A second host for each match | It doubles the cost, and one spare could clear nothing. Two hosts that flip the same bit of the same step are outside the fault model, for `clean` too |
 

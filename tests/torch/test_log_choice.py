@@ -20,7 +20,7 @@ from tests.torch.small_jobs import DDP, mlp, run
         (70e9, 4096, 4096, True, ""),
         (70e9, 4096, 512, True, "to a step"),
         (8e9, 8, 8192, True, "to a step"),
-        (8e9, 256, 8192, True, "of a core"),
+        (8e9, 512, 8192, True, "of a core"),
         (3e6, 3, 128, False, "to a step"),
         (3e6, 3, 4096, False, ""),
     ],
@@ -28,8 +28,14 @@ from tests.torch.small_jobs import DDP, mlp, run
 def test_the_log_is_on_where_a_step_dwarfs_it(weights, ranks, tokens, on_gpu, objection):
     shard = weights // ranks
     sizes = Sizes.of(2 * shard, 2, 8 * tokens, 4 * weights, 8 * weights * tokens, 4 * shard)
-    found = Forecast.of(sizes, ranks, on_gpu).objection()
+    found = Forecast.of(sizes, ranks, on_gpu, sizes.suit_neighbours(ranks, on_gpu)).objection()
     assert objection in found and bool(found) == bool(objection)
+
+
+def test_a_large_jobs_log_has_no_gradients():
+    shard = 70e9 // 4096
+    sizes = Sizes.of(2 * shard, 2, 8 * 8192, 4 * 70e9, 8 * 70e9 * 8192, 4 * shard)
+    assert Forecast.of(sizes, 4096, True, sizes.suit_neighbours(4096, True)).step_bytes < 70e9 / 2
 
 
 def job_that_allows(me, cost, steps):

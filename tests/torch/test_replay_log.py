@@ -30,7 +30,7 @@ def writer_in(folder, launch="1-a"):
 
 def log(writer, steps, size_bytes=1000):
     for step in steps:
-        packed = writer.pack(step, lambda s=step: noise(s, size_bytes), size_bytes)
+        packed = writer.pack(step, [noise(step, size_bytes)], size_bytes)
         writer.write(packed, log_files.Frame(step, *[0] * 8), lambda s=step: b"step %8d" % s, 0)
     writer.close()
 
@@ -70,7 +70,7 @@ def test_the_steps_after_a_gap_in_the_log_can_be_read(tmp_path):
 def test_a_step_that_is_begun_and_never_written_costs_one_more(tmp_path):
     writer = writer_in(tmp_path)
     for step in range(1, 7):
-        packed = writer.pack(step, lambda s=step: noise(s, 8), 8)
+        packed = writer.pack(step, [noise(step, 8)], 8)
         if step != 3:
             writer.write(packed, log_files.Frame(step, *[0] * 8), lambda s=step: b"step %8d" % s, 0)
     writer.close()
@@ -130,7 +130,7 @@ def test_a_log_whose_thread_is_stuck_is_behind_and_then_catches_up(tmp_path):
     writer, free = writer_in(tmp_path), threading.Event()
     for step in 1, 2, 3:
         assert not writer.is_behind()
-        packed = writer.pack(step, lambda: free.wait() and noise(0, 8), 1 << 30)
+        packed = writer.pack(step, (free.wait() and noise(0, 8) for _ in range(1)), 1 << 30)
         writer.write(packed, log_files.Frame(step, *[0] * 8), lambda: b"details.", 0)
     assert writer.is_behind()
     free.set()

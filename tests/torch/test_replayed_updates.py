@@ -1,5 +1,6 @@
 """A look back clears a step only if another host gets all that the chip's update left."""
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -8,10 +9,15 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
-from replayaudit.torch.history import update_log
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.torch.history import loans, log_choice, logged_weights
+from replayaudit.torch.history.device_reader import DeviceReader
+from replayaudit.torch.history.log_files import RankLog
+from replayaudit.torch.history.neighbours import neighbours_of
 from replayaudit.torch.internals import local
 from tests.torch.logged_jobs import findings, replay
 from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
+from tests.torch.test_beyond_replays import going_bad
 from tests.torch.test_whole_updates import sharded
 
 
@@ -63,7 +69,10 @@ def job(me, kind, operator, faulty_step=3, count=3):
         override(operator, lambda averages, *_: spoil(averages[0]))
     elif operator:
         override(operator, after=spoil)
-    update_log.PIECE_BYTES = 4096
+    if "large" in kind:  # Its bytes are lent, and go to the file in pieces, as they are.
+        loans.PIECE_BYTES = logged_weights.MAX_KEPT_BYTES = 1024
+    if "checked" in kind:
+        log_choice.MAX_TAPED_BYTES = 0
     model, extra = mlp().to(torch.bfloat16 if kind == "masters" else torch.float32), {}
     if kind == "tensor":
         plan = {"0": ColwiseParallel(), "2": RowwiseParallel()}
@@ -113,7 +122,8 @@ def look_back(root, *args, ranks=3, hosts=("s0",), stretches=((1, 0, 3),)):
     ("kind", "operator", "finding"),
     [
         ("fsdp", "aten::_fused_adamw_", "left another"),
-        ("fsdp clipped", "aten::linalg_vector_norm", "sent other values"),
+        ("large clipped", "aten::linalg_vector_norm", "sent other values"),
+        ("checked clipped", "aten::sqrt", "left another"),
         ("masters", "aten::sqrt", "left another"),
         ("ddp zero", "aten::sqrt", "sent other values"),
         ("ddp zero sgd", "aten::neg", "sent other values"),
@@ -141,8 +151,53 @@ def test_an_update_takes_a_tensor_from_outside_only_if_another_host_had_it(tmp_p
     assert len(found) == 3 and all("no other host had" in each for each in found.values())
 
 
-def test_a_step_is_replayed_from_the_state_that_its_stretch_began_with(tmp_path):
+@pytest.mark.parametrize("kind", ["large", "checked"])
+def test_a_step_is_replayed_from_the_state_that_its_stretch_began_with(tmp_path, kind):
     stretches = [(1, 33, 34), (1, 29, 32)]
-    found = look_back(tmp_path, "fsdp", "aten::sqrt", 32, 34, stretches=stretches)
+    found = look_back(tmp_path, kind, "aten::sqrt", 32, 34, stretches=stretches)
     assert "update in step 32 left another" in found.pop(32)
     assert found == dict.fromkeys((30, 31, 34), "matches")
+
+
+def named_job(me):
+    """Neighbours replay its updates. Rank 1 gets a product of step 6 wrong, and is named."""
+    log_choice.MAX_TAPED_BYTES = 0
+    going_bad(me, "", ())
+
+
+def test_a_neighbours_verdicts_clear_all_steps_up_to_a_naming_and_their_loss_none(tmp_path):
+    def found():
+        return findings(replay(tmp_path, stretches=[(1, 0, 5)], script=named_job))
+
+    assert run(tmp_path, named_job, replay_log=True).named == {"h1"}
+    assert found() == dict.fromkeys(range(1, 6), "matches")
+    [path] = tmp_path.glob("run/replay-log/rank-2/*")
+    key, launch = (tmp_path / "run/key").read_bytes(), path.name.rpartition("-")[0]
+    log = RankLog(path.parents[1], key, launch, 2)
+    assert not log.update_values(1)
+    path.write_bytes(path.read_bytes().replace(log.verdict(2), log.verdict(3)))
+    assert [step for step, each in found().items() if each != "matches"] == [2]
+
+
+@pytest.mark.parametrize("hosts", ["ab", "aabb", "abab", "abcc", "aabbbcc", "a", "aab"])
+def test_each_rank_has_its_own_neighbour_on_another_host_or_none_has(hosts):
+    chips = [Chip(host=each) for each in hosts]
+    found = [neighbours_of(rank, chips) for rank in range(len(hosts))]
+    if hosts in ("a", "aab"):
+        assert not any(found)
+        return
+    for rank, (checker, _) in enumerate(found):
+        assert hosts[checker] != hosts[rank] and found[checker][1] == rank
+
+
+@pytest.mark.parametrize("read_bytes", [0, 3, 1024, 2500])
+def test_a_loan_keeps_the_values_that_the_job_writes_once_it_has_them_back(monkeypatch, read_bytes):
+    monkeypatch.setattr(loans, "PIECE_BYTES", 1024)
+    tensors = [torch.rand(size) for size in (256, 0, 400, 7)]
+    values = b"".join(each.numpy().tobytes() for each in tensors)
+    loan = loans.Loan(tensors, DeviceReader(torch.device("cpu")))
+    loan.read_into(first := np.empty(read_bytes, np.uint8))
+    loan.recall()
+    torch._foreach_zero_(tensors)
+    loan.read_into(rest := np.empty(loan.unread_bytes, np.uint8))
+    assert first.tobytes() + rest.tobytes() == values

@@ -41,7 +41,7 @@ def pack(now: Bytes, before: Bytes | None, width: int) -> list[bytes]:
 def expand(packed: bytes, size_bytes: int, using: zstandard.ZstdDecompressor) -> Bytes:
     """The first half of undoing `pack`. Raises ValueError unless it has that many bytes."""
     try:
-        planes = using.stream_reader(packed).read(size_bytes + 1)
+        planes = using.stream_reader(packed, read_across_frames=True).read(size_bytes + 1)
     except zstandard.ZstdError as error:
         raise ValueError(str(error)) from None
     if len(planes) != size_bytes:

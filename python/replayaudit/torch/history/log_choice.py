@@ -16,6 +16,9 @@ from replayaudit.torch.history.log_writer import KEPT_STEPS
 
 #: The log may add this share to a step. Beside a GPU, its thread may take this share of a core.
 MAX_COST, MAX_BUSY = 0.03, 0.25
+#: If all ranks' tapes of a step are larger than this, neighbours replay them at once, unless that
+#: takes more than so much of a GPU's memory, or of a CPU rank's.
+MAX_TAPED_BYTES, _GPU_ROOM_BYTES, _CPU_ROOM_BYTES = 1e9, 1e9, 64e6
 #: In a second: a GPU's operations and bytes read, the same for one core, and bytes copied from a
 #: GPU, packed, and written as they are.
 _GPU_FLOPS, _GPU_BYTES, _CORE_FLOPS, _CORE_BYTES = 791e12, 4.32e12, 50e9, 8e9
@@ -44,8 +47,10 @@ class Sizes(NamedTuple):
     read_bytes: float
     #: The floating-point operations of its products.
     arithmetic: float
-    #: What its update reads, unless a replica repeats that. It is written as it is.
+    #: What its tapes have: the gradients, and now and then the state.
     update_bytes: float
+    #: Its slice of the weights in place of the first two, if that is written as it is.
+    unpacked_bytes: float
 
     @classmethod
     def of(
@@ -57,10 +62,18 @@ class Sizes(NamedTuple):
         arithmetic: int,
         gradients_bytes: float,
     ) -> "Sizes":
-        """`width` is the bytes of one weight. The gradients are those that go on a tape."""
-        packed_bytes = weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS)
+        """`width` is the bytes of one weight, or 0 if they are not packed."""
         update_bytes = gradients_bytes * (1 + _STATE_TO_GRADIENTS / STRETCH_STEPS)
-        return cls(weights_bytes, packed_bytes, other_bytes, read_bytes, arithmetic, update_bytes)
+        rest = other_bytes, read_bytes, arithmetic, update_bytes
+        if not width:
+            return cls(0, 0, *rest, weights_bytes)
+        return cls(weights_bytes, weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS), *rest, 0)
+
+    def suit_neighbours(self, ranks: int, on_gpu: bool) -> bool:
+        """Whether the tapes are too many to keep, and a rank has room for another's state."""
+        room_bytes = _GPU_ROOM_BYTES if on_gpu else _CPU_ROOM_BYTES
+        has_room = self.update_bytes * _STATE_TO_GRADIENTS <= room_bytes
+        return has_room and ranks * self.update_bytes > MAX_TAPED_BYTES
 
 
 class Forecast(NamedTuple):
@@ -74,10 +87,12 @@ class Forecast(NamedTuple):
     bytes_per_s: float
 
     @classmethod
-    def of(cls, sizes: Sizes, ranks: int, on_gpu: bool) -> "Forecast":
+    def of(cls, sizes: Sizes, ranks: int, on_gpu: bool, by_neighbours: bool) -> "Forecast":
         logged_bytes = sizes.weights_bytes + sizes.other_bytes
-        packing_s = logged_bytes / _PACKED_BYTES + sizes.update_bytes / _WRITTEN_BYTES
-        logged_bytes += sizes.update_bytes
+        # A tape that goes to a neighbour is also received there, and goes to its device.
+        plain_bytes = sizes.unpacked_bytes + sizes.update_bytes * (1 + by_neighbours)
+        packing_s = logged_bytes / _PACKED_BYTES + plain_bytes / _WRITTEN_BYTES
+        logged_bytes += plain_bytes
         if on_gpu:
             step_s, beside_s = sizes.arithmetic / _GPU_FLOPS, packing_s
             cost_s = sizes.read_bytes / _GPU_BYTES + logged_bytes / _COPIED_BYTES
@@ -85,7 +100,8 @@ class Forecast(NamedTuple):
             step_s, beside_s = sizes.arithmetic / _CORE_FLOPS, 0.0
             cost_s = sizes.read_bytes / _CORE_BYTES + packing_s
         step_s = max(step_s, _LEAST_S)
-        step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes + sizes.update_bytes)
+        kept_bytes = sizes.unpacked_bytes + sizes.update_bytes * (not by_neighbours)
+        step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes + kept_bytes)
         return cls((cost_s + _LEAST_S) / step_s, beside_s / step_s, step_bytes, step_bytes / step_s)
 
     def objection(self) -> str:

@@ -7,8 +7,8 @@ Each step is then a `Frame`, its slice of the weights (differences.py), and its 
 parcel (kernels/parcel.py) that zstd has packed. A *whole* step needs no earlier one. Any other
 needs the weights of the step before, and the details of the last whole one. Each file begins whole.
 
-The step's update follows, in frames whose `whole_step` is 0: any number with the values that it
-read, in the place of weights, and then one with its details (update_log.py).
+Other frames have a `Part` in place of their `whole_step`. Those with large weights come before the
+step's own, and those of its update (update_log.py) after it, perhaps in the next file.
 
 Every checksum is keyed by the run, the launch and the rank, so no other's file passes.
 """
@@ -19,6 +19,7 @@ import re
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from enum import IntEnum
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -31,6 +32,8 @@ from replayaudit.digest import draw
 FORMAT, _FORMATS = 3, (2, 3)
 #: Each step S with S % STRETCH_STEPS == 1 is whole.
 STRETCH_STEPS = 32
+#: No frame comes after those of a step that is later by more than this.
+LATE_STEPS = 8
 _NAME = re.compile(r"((\d+)-[0-9a-f]+)-(\d+)\.log")
 _FRAME, _CHECKSUM = struct.Struct("<II7Q"), struct.Struct("<Q")
 _MAX_HEADING_BYTES, _SMALL_READ_BYTES = 1 << 20, 128
@@ -42,6 +45,17 @@ class LogError(ValueError):
     def __init__(self, message: str, rank: int | None = None) -> None:
         super().__init__(message)
         self.rank = rank
+
+
+class Part(IntEnum):
+    """What a frame has in the place of weights. A step may have many of each."""
+
+    #: The last of `VALUES`. It alone has details, and its term and total are the update's tally's.
+    UPDATE = 0
+    #: Of the update of the rank whose neighbour this is, as JSON.
+    VERDICT = 2**32 - 4
+    #: The beginning of the packed weights, the state before the update, and what that has read.
+    WEIGHTS, STATE, VALUES = range(2**32 - 3, 2**32)
 
 
 class Frame(NamedTuple):
@@ -158,8 +172,8 @@ class RankLog:
             raise LogError(f"rank {rank}'s log is missing: {log} has {whose}", rank)
         #: By step: its frame, its file, and where its weights begin.
         self._index: dict[int, tuple[Frame, Path, int]] = {}
-        #: The same for the frames of each step's update.
-        self._updates: dict[int, list[tuple[Frame, Path, int]]] = {}
+        #: The same for its other frames, by step and `Part`.
+        self._parts: dict[tuple[int, int], list[tuple[Frame, Path, int]]] = {}
         self._unread = {each.path: self._frames_in(each.path) for each in self._volumes}
         #: What the job said of this rank. It is known once a frame has been read.
         self.heading: dict[str, Any] = {}
@@ -168,8 +182,8 @@ class RankLog:
     def any_heading(self) -> dict[str, Any]:
         """That of the newest file whose first step is intact, or {}."""
         for each in reversed(self._volumes):
-            if not self.heading:
-                next(self._unread[each.path], 0)
+            if not self._index:
+                any(self._index for _ in self._unread[each.path])
         return self.heading
 
     def any_step(self) -> int:
@@ -179,7 +193,7 @@ class RankLog:
 
     def frame(self, step: int) -> Frame:
         if step not in self._index:
-            self._index_through(step)
+            self._look_for(step, lambda: step in self._index)
         if step not in self._index:
             raise LogError(
                 f"rank {self.rank}'s log lacks step {step}: it has a gap, or was pruned, cut or "
@@ -190,29 +204,29 @@ class RankLog:
 
     def packed_weights(self, step: int) -> bytes:
         size_bytes = self.frame(step).weights_bytes
-        return self._read(self._index[step], 0, size_bytes)
+        return b"".join(
+            [*self._pieces(step, Part.WEIGHTS), self._read(self._index[step], 0, size_bytes)]
+        )
 
     def update_frame(self, step: int) -> Frame:
-        """Its term and total are those of the update's tally, and `held` is of the whole state."""
-        self._index_through(step)
-        if not ((found := self._updates.get(step)) and found[-1][0].details_bytes):
-            raise LogError(f"rank {self.rank}'s log lacks the update of step {step}", self.rank)
-        return found[-1][0]
+        """Its `held` is the fingerprint of the whole state that the update left."""
+        return self._only(step, Part.UPDATE)[0]
 
     def update_details(self, step: int) -> bytes:
-        frame = self.update_frame(step)
-        packed = self._read(self._updates[step][-1], 0, frame.details_bytes)
+        frame = (place := self._only(step, Part.UPDATE))[0]
+        packed = self._read(place, frame.weights_bytes, frame.details_bytes)
         if checksum(packed) != frame.details_checksum:
             raise self.damaged(step)
         return zstandard.decompress(packed)
 
-    def update_values(self, step: int) -> bytes:
-        self.update_frame(step)
-        places = self._updates[step][:-1]
-        pieces = [self._read(each, 0, each[0].weights_bytes) for each in places]
-        if list(map(checksum, pieces)) != [each[0].weights_checksum for each in places]:
-            raise self.damaged(step)
-        return b"".join(pieces)
+    def update_values(self, step: int) -> bytearray:
+        self._only(step, Part.UPDATE)
+        parts = Part.STATE, Part.VALUES, Part.UPDATE
+        return bytearray().join(each for part in parts for each in self._pieces(step, part))
+
+    def verdict(self, step: int) -> bytes:
+        self._only(step, Part.VERDICT)
+        return next(self._pieces(step, Part.VERDICT))
 
     def details(self, step: int) -> bytes:
         frame = self.frame(step)
@@ -229,10 +243,27 @@ class RankLog:
     def damaged(self, step: int) -> LogError:
         return LogError(f"rank {self.rank}'s log is cut or damaged at step {step}", self.rank)
 
-    def _index_through(self, step: int) -> None:
-        if not ((found := self._updates.get(step)) and found[-1][0].details_bytes):
-            earlier = [each.path for each in self._volumes if each.first_step <= step]
-            any(each > step for path in earlier[-1:] for each in self._unread[path])
+    def _only(self, step: int, part: Part) -> tuple[Frame, Path, int]:
+        if (key := (step, part)) not in self._parts:
+            self._look_for(step, lambda: key in self._parts)
+        if key not in self._parts:
+            what = "its replay of a neighbour's" if part is Part.VERDICT else "the"
+            raise LogError(f"rank {self.rank}'s log lacks {what} update of step {step}", self.rank)
+        return self._parts[key][0]
+
+    def _pieces(self, step: int, part: Part) -> Iterator[bytes]:
+        for place in self._parts.get((step, part), ()):
+            piece = self._read(place, 0, place[0].weights_bytes) if place[0].weights_bytes else b""
+            if checksum(piece) != place[0].weights_checksum:
+                raise self.damaged(step)
+            yield piece
+
+    def _look_for(self, step: int, is_found: Callable[[], bool]) -> None:
+        near = [each for each in self._volumes if each.first_step <= step + LATE_STEPS]
+        earlier = sum(each.first_step <= step for each in near)
+        for volume in near[max(0, earlier - 1) :]:
+            if not is_found():
+                any(is_found() or each > step + LATE_STEPS for each in self._unread[volume.path])
 
     def _read(self, place: tuple[Frame, Path, int], skip_bytes: int, size_bytes: int) -> bytes:
         _, path, at = place
@@ -265,12 +296,10 @@ class RankLog:
                         frame = Frame(*_FRAME.unpack_from((data := read(size, at)).ljust(size)))
                         if frame.pack(seed) != data:
                             return
-                        if frame.whole_step:
+                        if Part.UPDATE < frame.whole_step < Part.VERDICT:
                             self._index[frame.step], self.heading = (frame, path, at + size), facts
                         else:
-                            self._updates.setdefault(frame.step, []).append(
-                                (frame, path, at + size)
-                            )
+                            self._parts.setdefault(frame[:2], []).append((frame, path, at + size))
                         at += size + frame.weights_bytes + frame.details_bytes
             except OSError:
                 return

@@ -11,18 +11,26 @@ import queue
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import xxhash
 import zstandard
 
 from replayaudit.evidence_pb2 import Stretch
-from replayaudit.torch.history import differences, log_files
+from replayaudit.torch.history import differences, loans, log_files
 from replayaudit.torch.history.differences import Bytes
-from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame, Volume, checksum
+from replayaudit.torch.history.log_files import (
+    LATE_STEPS,
+    STRETCH_STEPS,
+    Frame,
+    Part,
+    Volume,
+    checksum,
+)
 
 KEPT_STEPS = 25_000
 #: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
@@ -43,7 +51,10 @@ class Slice:
     step: int
     whole_step: int = 0
     checksum: int = 0
-    parts: list[bytes] = field(default_factory=list)
+    #: What is packed and not yet written, or None if that has failed.
+    parts: list[Any] | None = None
+    #: Whether any of the step is in the file.
+    has_begun: bool = False
 
 
 def free_bytes_at(folder: Path) -> float | None:
@@ -71,14 +82,21 @@ def _last_steps(volumes: list[Volume]) -> Iterator[tuple[Volume, int]]:
 def _has_any(volume: Volume, last_step: int, steps: Sequence[Stretch]) -> bool:
     return any(
         volume.first_attempt <= each.attempt
-        and volume.first_step <= each.through
+        and volume.first_step <= each.through + LATE_STEPS
         and last_step > each.after
         for each in steps
     )
 
 
+def _frame_for(step: int, part: Part, body: list[Any]) -> Frame:
+    return Frame(step, part, 0, 0, 0, log_files.checksum_of(body), 0, sum(map(len, body)), 0)
+
+
 class LogWriter:
-    """`spare_bytes` of the disk are left alone, for checkpoints. `ranks` share the rest."""
+    """`spare_bytes` of the disk are left alone, for checkpoints. `ranks` share the rest.
+
+    `width` is the bytes of one weight, or 0 if they are to be written as they are.
+    """
 
     def __init__(
         self, log: Path, key: bytes, launch: str, rank: int, ranks: int, heading: bytes, width: int
@@ -102,7 +120,7 @@ class LogWriter:
         self._taken, self._done = (0, 0), (0, 0)
         self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
         # Only the thread uses the rest.
-        self._before: tuple[Slice, Bytes] | None = None
+        self._before: tuple[Slice, list[Bytes]] | None = None
         self._packer = zstandard.ZstdCompressor(1)
         self._file: BinaryIO | None = None
         self._sizes: dict[Volume, int] | None = None
@@ -119,8 +137,8 @@ class LogWriter:
         steps, size_bytes = (a - b for a, b in zip(self._taken, self._done, strict=True))
         return steps >= MIN_WAITING_STEPS and size_bytes > MAX_WAITING_BYTES
 
-    def pack(self, step: int, weights: Callable[[], Bytes], size_bytes: int) -> Slice:
-        """Call it as a step begins."""
+    def pack(self, step: int, weights: Iterable[Bytes], size_bytes: int) -> Slice:
+        """Call it as a step begins. All pieces but the last are multiples of `CHUNK_BYTES`."""
         self._add(partial(self._pack, packed := Slice(step), weights), 0, size_bytes)
         return packed
 
@@ -129,16 +147,22 @@ class LogWriter:
         self._add(partial(self._write, packed, frame, details), 1, size)
         self.newest_step = packed.step
 
-    def write_values(self, step: int, values: Callable[[], list[Bytes]], size_bytes: int) -> None:
+    def write_state(self, packed: Slice, pieces: Iterable[Bytes], size_bytes: int) -> None:
+        """Call it just after `pack`."""
+        self._add(partial(self._write_state, packed, pieces), 0, size_bytes)
+
+    def write_values(self, step: int, pieces: Iterable[Bytes], size_bytes: int) -> None:
         """Some of what that step's update has read. Gradients would hardly pack."""
-        self._add(partial(self._write_values, step, values), 0, size_bytes)
+        self._add(partial(self._write_values, step, pieces), 0, size_bytes)
 
     def write_update(
-        self, step: int, term: int, total: int, state: int, details: Callable[[], bytes]
+        self, frame: Frame, rest: Iterable[Bytes], details: Callable[[], bytes]
     ) -> None:
         """Call it once that step is committed, and before the next one's `write`."""
-        frame = Frame(step, 0, term, total, state, 0, 0, 0, 0)
-        self._add(partial(self._write_update, frame, details), 0, 0)
+        self._add(partial(self._write_update, frame, rest, details), 0, 0)
+
+    def write_verdict(self, step: int, verdict: bytes) -> None:
+        self._add(partial(self._write_piece, step, Part.VERDICT, [verdict]), 0, 0)
 
     def sync(self) -> None:
         """For steps that a checkpoint covers. No look back could pass a gap in those."""
@@ -171,20 +195,46 @@ class LogWriter:
             self._done = self._done[0] + item[1], self._done[1] + item[2]
             del item  # It holds a copy of the weights.
 
-    def _pack(self, packed: Slice, weights: Callable[[], Bytes]) -> None:
-        (last, before), self._before = self._before or (Slice(-1), None), None
+    def _pack(self, packed: Slice, weights: Iterable[Bytes]) -> None:
+        (last, before), self._before = self._before or (Slice(-1), []), None
         is_due = packed.step % STRETCH_STEPS == 1 or self._needs_whole
+        packed.whole_step = last.whole_step
         if is_due or last.step != packed.step - 1:
-            before, self._needs_whole = None, False
-        now = weights()
-        packed.parts, packed.checksum = differences.pack(now, before, self._width), checksum(now)
-        packed.whole_step = packed.step if before is None else last.whole_step
-        self._before = packed, now
+            before, packed.whole_step, self._needs_whole = [], packed.step, False
+        so_far, parts, kept = xxhash.xxh3_64(), list[Any](), list[Bytes]()
+        for now in weights:
+            if sum(map(len, parts)) >= loans.PIECE_BYTES:
+                self._write_early(packed, Part.WEIGHTS, parts)
+                parts = []
+            so_far.update(now.data)
+            if self._width:
+                parts += differences.pack(now, before.pop(0) if before else None, self._width)
+                kept.append(now)
+            else:
+                parts.append(now)
+        packed.parts, packed.checksum, self._before = parts, so_far.intdigest(), (packed, kept)
+
+    def _write_state(self, packed: Slice, pieces: Iterable[Bytes]) -> None:
+        for each in pieces:
+            self._write_early(packed, Part.STATE, [each])
+
+    def _write_early(self, packed: Slice, part: Part, body: list[Any]) -> None:
+        if self._may_write(packed):
+            self._append(_frame_for(packed.step, part, body), body)
+
+    def _may_write(self, packed: Slice) -> bool:
+        """A whole step may begin a file. Any other must follow the step before in one."""
+        if packed.whole_step == packed.step and not packed.has_begun:
+            if self._is_full(packed.step):
+                self._end_volume()
+            packed.has_begun = True
+            return True
+        return bool(self._file) and (packed.has_begun or self._last_step == packed.step - 1)
 
     def _write(self, packed: Slice, frame: Frame, details: Callable[[], bytes]) -> None:
         step, is_whole = packed.step, packed.whole_step == packed.step
-        parts, packed.parts = packed.parts, []
-        if not (parts and (is_whole or (self._file and self._last_step == step - 1))):
+        parts, packed.parts = packed.parts, None
+        if parts is None or not self._may_write(packed):
             self._needs_whole = True  # Or the rest of the stretch would be lost too.
             return
         text = details()
@@ -198,22 +248,31 @@ class LogWriter:
             weights_bytes=sum(map(len, parts)),
             details_bytes=len(rest),
         )
-        if is_whole and self._is_full(step):
-            self._end_volume()
         self._append(frame, [*parts, rest])
+        self._last_step = step
         self._needs_whole |= not is_whole and self._is_full(step + 1)
 
-    def _write_values(self, step: int, values: Callable[[], list[Bytes]]) -> None:
-        if self._has_written(step):
-            parts = values()
-            sizes = sum(map(len, parts)), 0
-            self._append(Frame(step, 0, 0, 0, 0, log_files.checksum_of(parts), 0, *sizes), parts)
+    def _write_values(self, step: int, pieces: Iterable[Bytes]) -> None:
+        for each in pieces if self._has_written(step) else ():
+            self._write_piece(step, Part.VALUES, [each])
 
-    def _write_update(self, frame: Frame, details: Callable[[], bytes]) -> None:
+    def _write_update(
+        self, frame: Frame, rest: Iterable[Bytes], details: Callable[[], bytes]
+    ) -> None:
         if self._has_written(frame.step):
-            rest = zstandard.compress(details(), 1)
-            frame = frame._replace(details_checksum=checksum(rest), details_bytes=len(rest))
-            self._append(frame, [rest])
+            values, text = list(rest), zstandard.compress(details(), 1)
+            frame = _frame_for(frame.step, Part.UPDATE, values)._replace(
+                term=frame.term,
+                total=frame.total,
+                held=frame.held,
+                details_checksum=checksum(text),
+                details_bytes=len(text),
+            )
+            self._append(frame, [*values, text])
+
+    def _write_piece(self, step: int, part: Part, body: list[Any]) -> None:
+        if self._file:
+            self._append(_frame_for(step, part, body), body)
 
     def _has_written(self, step: int) -> bool:
         """If not, what follows of that step is lost."""
@@ -233,7 +292,7 @@ class LogWriter:
         sizes[next(reversed(sizes))] += size_bytes
         self._file.writelines(parts)
         self._file.flush()
-        self._last_step, self.oldest_step = step, min(each.first_step for each in sizes)
+        self.oldest_step = min(each.first_step for each in sizes)
         if time.monotonic() > self._synced_s + SYNC_S:
             self._sync()
 

@@ -9,6 +9,7 @@ Where the step casts its weights, the log's cast is made on the host, by other c
 otherwise repeat a chip's wrong cast, and match.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
@@ -20,14 +21,18 @@ from torch import Tensor, nn
 
 from replayaudit.digest import digest
 from replayaudit.torch import internals
+from replayaudit.torch.history import loans
+from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.differences import Bytes
+from replayaudit.torch.history.loans import Loan
 from replayaudit.torch.internals import alone
-from replayaudit.torch.kernels.fingerprint import blank
 from replayaudit.torch.state.training import State
 
 OWN_SUMS = (
     "looking back needs the replicas' gradients to be summed by DDP, FSDP2 or HSDP, or by Megatron"
 )
+#: Differences take a copy of the last step's slice. On a CPU that would be the job's own memory.
+MAX_KEPT_BYTES = 8 << 20
 _ALIGNMENT_BYTES = 8
 #: The types that the host can cast between, as NumPy has them. It lacks bfloat16.
 _ON_HOST = {torch.bfloat16: "<u2", torch.float16: "<f2", torch.float32: "<f4", torch.float64: "<f8"}
@@ -58,11 +63,15 @@ class _Piece(NamedTuple):
     """Those of a weight's elements that are in this rank's slices."""
 
     weight: Weight
-    elements: slice
-    #: Its type before any cast, and its bytes in a copy and in the log.
+    #: None for all of them.
+    elements: slice | None
+    #: Its type before any cast, and its bytes in the log.
     dtype: torch.dtype
-    copied: slice
     logged: slice
+
+    def values(self) -> Tensor:
+        whole = self.weight.tensor()
+        return whole if self.elements is None else whole.reshape(-1)[self.elements]
 
 
 class LoggedWeights:
@@ -75,7 +84,7 @@ class LoggedWeights:
         self.has_own_sums = bool(replicas)
         groups = [group for module in state.modules for group in internals.fsdp_groups(module)]
         sharded = {id(each.sharded_param): each for g in groups for each in g.fsdp_params}
-        self._device, self._parameters = state.device, list(state.parameters.values())
+        self._parameters = list(state.parameters.values())
         #: `peers` share any weight with this rank, which is among them.
         place_of, self.peers = _places(state, groups, replicas)
         self.places = list(dict.fromkeys(place_of[id(w)] for w in state.parameters.values()))
@@ -119,6 +128,9 @@ class LoggedWeights:
         narrow = sum(w.stop - w.start for w in self.weights if w.dtype.itemsize <= 2)
         #: The bytes that most of its weights have.
         self.width = 2 if 2 * narrow > sum(ends) else 4
+        #: The same, or 0 if the job logs them as they are.
+        is_large = state.device.type == "cpu" and self.slice_bytes > MAX_KEPT_BYTES
+        self.packed_width = 0 if is_large else self.width
         forms = [f"{w.dtype} {w.section} {w.stop}" for w in self.weights]
         #: Is the same on all peers, and in a replayer that has built the same model.
         self.layout = digest(*forms, *(f"{p.shards} {p.slices}" for p in self.places)).hex()
@@ -135,22 +147,29 @@ class LoggedWeights:
                 found[weight.section].append(own.grad)
         return found
 
-    def copy_slice(self) -> Tensor:
-        """This rank's slices as they are now, uncast, on the host. A GPU takes its own time."""
-        size_bytes = _aligned(self._pieces[-1].copied.stop) if self._pieces else 0
+    def lend(self, reader: DeviceReader) -> Loan:
+        """This rank's slices as they are now, uncast."""
         with internals.unwatched(), torch.no_grad():
-            copy = blank([size_bytes], torch.uint8, self._device)
-            for piece in self._pieces:
-                values = piece.weight.tensor().reshape(-1)[piece.elements]
-                copy[piece.copied].view(piece.dtype).copy_(values)
-            return copy.to("cpu", non_blocking=True)
+            return Loan([each.values() for each in self._pieces], reader)
 
-    def as_logged(self, copy: Bytes) -> Bytes:
-        """Casts what `copy_slice` gave, and lays it out. Any thread may call it."""
-        logged = np.zeros(self.slice_bytes, np.uint8)
-        for piece in self._pieces:
-            logged[piece.logged] = _cast(copy[piece.copied], piece.dtype, piece.weight.dtype)
-        return logged
+    def as_logged(self, loan: Loan) -> Iterator[Bytes]:
+        """Casts what `lend` gave, and lays it out, a piece at a time. Any thread may call it."""
+        rest = deque(self._pieces)
+        for start in range(0, self.slice_bytes, loans.PIECE_BYTES):
+            stop = min(start + loans.PIECE_BYTES, self.slice_bytes)
+            logged = np.zeros(stop - start, np.uint8)
+            while rest and (piece := rest[0]).logged.start < stop:
+                room = logged[max(0, piece.logged.start - start) : piece.logged.stop - start]
+                if (dtype := piece.weight.dtype) is piece.dtype:
+                    loan.read_into(room)
+                else:
+                    size_bytes = len(room) // dtype.itemsize * piece.dtype.itemsize
+                    loan.read_into(uncast := np.empty(size_bytes, np.uint8))
+                    room[:] = _cast(uncast, piece.dtype, dtype)
+                if piece.logged.stop > stop:
+                    break
+                rest.popleft()
+            yield logged
 
     def load(self, shards: list[Tensor]) -> None:
         """Gives this rank's weights the values in these bytes, which are by section."""
@@ -159,7 +178,6 @@ class LoggedWeights:
                 (own := tensor()).copy_(shards[section][start:stop].view(dtype).view(own.shape))
 
     def _cut_up(self) -> Iterator[_Piece]:
-        at = 0
         for weight, own in zip(self.weights, self._parameters, strict=True):
             columns, width, dtype = self.columns[weight.section], weight.dtype.itemsize, own.dtype
             size = columns.stop - columns.start
@@ -167,10 +185,9 @@ class LoggedWeights:
             low, high = max(weight.start, first), min(weight.stop, first + size)
             if low < high:
                 elements = slice((low - weight.start) // width, (high - weight.start) // width)
-                copied = slice(at, at + (high - low) // width * dtype.itemsize)
                 logged = slice(columns.start + low - first, columns.start + high - first)
-                yield _Piece(weight, elements, dtype, copied, logged)
-                at = _aligned(copied.stop)
+                is_all = (low, high) == (weight.start, weight.stop)
+                yield _Piece(weight, None if is_all else elements, dtype, logged)
 
 
 def _cast(data: Bytes, source: torch.dtype, target: torch.dtype) -> Bytes:

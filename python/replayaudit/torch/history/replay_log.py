@@ -26,19 +26,19 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import LogState, Stretch
 from replayaudit.group.world import World
 from replayaudit.replayer_pb2 import LoggedAttempt
-from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
 from replayaudit.torch.history.between_steps import KEY, BetweenSteps, Work
 from replayaudit.torch.history.device_reader import DeviceReader
-from replayaudit.torch.history.differences import Bytes
+from replayaudit.torch.history.loans import Loan
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
 from replayaudit.torch.history.log_notes import TURNED_OFF, LogNotes
 from replayaudit.torch.history.log_writer import LogWriter, Slice, free_bytes_at
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
+from replayaudit.torch.history.neighbours import Neighbours, neighbours_of
 from replayaudit.torch.history.own_disks import OwnDiskWriter
 from replayaudit.torch.history.step_log import FRAMEWORK
 from replayaudit.torch.history.update_log import LoggedUpdate, UpdateLog
@@ -66,6 +66,7 @@ _LACKS_HOOKS = "a replay would leave out this job's hooks around the backward pa
 _SPARE_CHECKPOINTS = 3
 #: How long after its start a job may not yet have heard from the service what is in doubt.
 _UNHEARD_S = 600.0
+_FIRST_PATIENCE_S = 1.0
 
 
 @dataclass(slots=True)
@@ -137,6 +138,9 @@ class ReplayLog:
         self._has_begun = bool(settings.verify)  # A verifier logs nothing.
         self._step: _Step | None = None
         self._notes: LogNotes | None = None
+        #: What the writer may be reading of the job's own memory.
+        self._loans: list[Loan] = []
+        self._neighbours: Neighbours | None = None
         if not self._has_begun and settings.replay_log is not False:
             self._between_steps.start()
 
@@ -210,6 +214,8 @@ class ReplayLog:
                 step.weights = step.weights or self._pack(writer, gradient.step)
                 self._write(writer, step, run.transcript, run)
         self._between, self._is_in_gradient = Work(), False
+        if self._neighbours:
+            self._neighbours.play()
         if writer and self._runner.forward_only:
             writer.discard()
             self._discarded, self._writer, self._runner.transcribe = writer, None, None
@@ -218,17 +224,26 @@ class ReplayLog:
 
     def begin_update(self, gradient: Gradient) -> LoggedUpdate:
         """Call it once the gradients are held. With a late tally that is before `end`."""
-        writer = self._writer
-        if writer and (self._step or writer.newest_step == gradient.step):
-            return self._updates.begin(writer, gradient.step, gradient.began)
-        return LoggedUpdate()
+        if not (writer := self._writer):
+            return LoggedUpdate()
+        # The first step's weights were lent only just now, and all their copies might not fit.
+        with self._logging():
+            self._recall(_FIRST_PATIENCE_S * (self._steps == 1))
+        is_logged = self._step or writer.newest_step == gradient.step
+        return self._updates.begin(writer if is_logged else None, gradient.step, gradient.began)
 
     def sync(self) -> None:
+        """For a checkpoint, whose steps a look back must be able to clear after any crash."""
+        if self._neighbours:
+            self._neighbours.play_all()
         if self._writer:
             self._writer.sync()
 
     def close(self) -> None:
         """Waits for the last steps to be written, since a look back begins with them."""
+        neighbours, self._neighbours = self._neighbours, None
+        if neighbours:
+            neighbours.close()
         if writer := self._writer or self._discarded:
             writer.close()
         self._tell()
@@ -254,13 +269,15 @@ class ReplayLog:
         return after_sums
 
     def _pack(self, writer: LogWriter, step: int) -> Slice:
-        copy, reading = self._weights.copy_slice(), self._reader.mark()
+        self._loans.append(loan := self._weights.lend(self._reader))
+        packed = writer.pack(step, self._weights.as_logged(loan), loan.size_bytes)
+        self._loans += self._updates.lend_state(writer, packed)
+        return packed
 
-        def on_host() -> Bytes:
-            with reading(), internals.unwatched():
-                return self._weights.as_logged(copy.numpy())
-
-        return writer.pack(step, on_host, len(copy))
+    def _recall(self, patience_s: float = 0) -> None:
+        loans, self._loans = self._loans, []
+        for each in loans:
+            each.recall(patience_s)
 
     def _write(self, writer: LogWriter, step: _Step, transcript: Transcript, run: Run) -> None:
         assert step.weights
@@ -337,10 +354,18 @@ class ReplayLog:
         unfit = unfit or _OVERFLOWS * bool(transcript and transcript.overflows)
         read_bytes = transcript.read_bytes if transcript else 0
         read_bytes += sum(local(g).nbytes for each in weights.replicated_gradients() for g in each)
-        mine = weights.slice_bytes, weights.width, other_bytes, read_bytes, run.recorder.arithmetic
+        mine = (
+            weights.slice_bytes,
+            weights.packed_width,
+            other_bytes,
+            read_bytes,
+            run.recorder.arithmetic,
+        )
         unfit, total, _ = self._gather(unfit, Sizes.of(*mine, self._updates.read_bytes()), [])
-        mean = Sizes(*(each / world.group.size for each in total))
-        forecast = Forecast.of(mean, world.group.size, self._state.device.type != "cpu")
+        size, on_gpu = world.group.size, self._state.device.type != "cpu"
+        mean = Sizes(*(each / size for each in total))
+        ranks = mean.suit_neighbours(size, on_gpu) and neighbours_of(world.rank, world.roster.chips)
+        forecast = Forecast.of(mean, size, on_gpu, bool(ranks))
         if self._objection is None and not unfit:
             self._objection = forecast.objection()
             if world.rank == 0:
@@ -352,6 +377,9 @@ class ReplayLog:
             self._open(forecast.describe(self._room_bytes()))
             assert self._writer
             self._writer.gap = "" if step else "its first step could not be copied"
+            if ranks:
+                self._updates.have_neighbours_check(self._writer, ranks)
+                self._neighbours = self._updates.neighbours
 
     def _open(self, size: str) -> None:
         world, settings, weights = self._world, self._settings, self._weights
@@ -368,6 +396,7 @@ class ReplayLog:
             chip=json_format.MessageToDict(world.chip),
             places=weights.places,
             layout=weights.layout,
+            width=weights.packed_width,
             has_own_sums=weights.has_own_sums,
             setup=self._setup,
             threads=torch.get_num_threads(),
@@ -376,10 +405,10 @@ class ReplayLog:
         )
         if settings.replay_log_disk:
             where = self._folder, world, settings.listen_host
-            self._writer = OwnDiskWriter(*where, launch, heading, weights.width)
+            self._writer = OwnDiskWriter(*where, launch, heading, weights.packed_width)
         else:
             who = world.key, launch, world.rank, world.group.size
-            self._writer = LogWriter(self._folder, *who, heading, weights.width)
+            self._writer = LogWriter(self._folder, *who, heading, weights.packed_width)
         self._writer.in_doubt, self._writer.share = self._in_doubt, settings.replay_log_space
 
     def _room_bytes(self) -> float | None:

@@ -6,6 +6,7 @@ suffice. Any other update goes on a tape (update_tape.py).
 
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import Any
 from weakref import ref
 
@@ -19,20 +20,28 @@ from replayaudit.torch.capture.call import Call
 from replayaudit.torch.capture.collectives import OPERATORS, Collective, summand_of_functional_sum
 from replayaudit.torch.capture.declared import Declared
 from replayaudit.torch.capture.transcript import SMALL_SUM_BYTES
+from replayaudit.torch.history import loans
 from replayaudit.torch.history.between_steps import KEY, Work
 from replayaudit.torch.history.device_reader import DeviceReader
-from replayaudit.torch.history.log_files import STRETCH_STEPS
-from replayaudit.torch.history.log_writer import LogWriter
+from replayaudit.torch.history.loans import Loan
+from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame
+from replayaudit.torch.history.log_writer import LogWriter, Slice
 from replayaudit.torch.history.logged_weights import LoggedWeights
+from replayaudit.torch.history.neighbours import Neighbours
+from replayaudit.torch.history.tape_player import Verdict
 from replayaudit.torch.history.update_tape import Tape
 from replayaudit.torch.kernels import parcel
-from replayaudit.torch.kernels.fingerprint import Fingerprint, combine, local, tensors_in
+from replayaudit.torch.kernels.fingerprint import (
+    Fingerprint,
+    combine,
+    host_bytes,
+    local,
+    tensors_in,
+)
 from replayaudit.torch.kernels.operator import operator_of
 from replayaudit.torch.screen.held import Held
 from replayaudit.torch.state.training import State
 
-#: An update's values go to the writer in pieces of about this size.
-PIECE_BYTES = 16 << 20
 SHARED = "its replicas had a part in it, and it is not on a tape"
 
 
@@ -48,9 +57,6 @@ class LoggedUpdate:
     def on_call(self, listener: Callable[..., Any], func: Any, *call: Any) -> Any:
         """For products and collectives."""
         return listener(func, *call)
-
-    def end(self) -> None:
-        """No operator follows."""
 
     def close(self, left: Mapping[str, Tensor], state: list[Fingerprint]) -> None:
         """`left` is all that lasts. It begins with the tensors whose fingerprints are `state`."""
@@ -87,9 +93,11 @@ class UpdateLog:
             others = (r for r in replicas if world.roster.chips[r].host != world.chip.host)
             self.twin = min(others, key=lambda r: (r - world.rank) % world.group.size, default=None)
         #: The last step that is on a tape, and by name the fingerprints of the state that it left.
-        self.taped_step = self.losses = 0
-        self.left: dict[str, Fingerprint] = {}
-        self._sharers = weights.slices if _shards_its_optimizer(state) else 1
+        self.taped_step, self.left = 0, dict[str, Fingerprint]()
+        #: The last step whose tape is whole, and the state as that began.
+        self.whole: tuple[int, Loan | None] = 0, None
+        self.neighbours: Neighbours | None = None
+        self._losses, self._sharers = 0, weights.slices if _shards_its_optimizer(state) else 1
 
     def read_bytes(self) -> float:
         """What each tape will have, besides state. Call it before the gradients are zeroed."""
@@ -99,10 +107,46 @@ class UpdateLog:
         own_bytes = sum(local(each).nbytes for each in self.state.gradients()) / self._sharers
         return own_bytes * min(self._sharers, 2)
 
-    def begin(self, writer: LogWriter, step: int, began: list[Fingerprint]) -> LoggedUpdate:
+    def have_neighbours_check(self, writer: LogWriter, ranks: tuple[int, int]) -> None:
+        """All ranks call it, or none."""
+
+        def note(step: int, rank: int, verdict: Verdict) -> None:
+            writer.write_verdict(step, json.dumps([rank, *verdict]).encode())
+
+        self.neighbours = Neighbours(self.world, ranks, note)
+
+    def lend_state(self, writer: LogWriter, packed: Slice) -> list[Loan]:
+        """Call it as a step begins. Its tape has the state if no replayer could carry that."""
+        had_losses, self._losses = self._losses != writer.losses, writer.losses
+        follows = self.taped_step == packed.step - 1 > 0 and not had_losses
+        if self.twin is not None or (follows and packed.step % STRETCH_STEPS != 1):
+            return []
+        loan = Loan(list(self.parts()[0].values()), self.reader, lends=not self.neighbours)
+        self.whole = packed.step, loan if self.neighbours else None
+        if not self.neighbours:
+            writer.write_state(packed, loans.together([loan]), loan.size_bytes)
+        return [loan]
+
+    def parts(self) -> tuple[dict[str, Tensor], list[Tensor]]:
+        """This rank's part of the state: what a replayer carries, and what replicas compare."""
+        tensors = self.state.tensors()
+        own = dict(zip(tensors, internals.locals_of(tensors.values()), strict=True))
+        return own, [own.pop(name) for name in self.shared & own.keys()]
+
+    def begin(self, writer: LogWriter | None, step: int, began: list[Fingerprint]) -> LoggedUpdate:
         """`began` are the fingerprints of the state as the step began."""
+        if not writer:
+            return _Unlogged(self.neighbours, step) if self.neighbours else LoggedUpdate()
         kind = _Taped if self.twin is None else _Twinned
         return kind(self, writer, step, began)
+
+
+class _Unlogged(LoggedUpdate):
+    def __init__(self, neighbours: Neighbours, step: int) -> None:
+        self._neighbours, self._step = neighbours, step
+
+    def commit(self, state: list[Fingerprint], total: int) -> None:
+        self._neighbours.offer(self._step)
 
 
 class _Logged(LoggedUpdate):
@@ -114,6 +158,8 @@ class _Logged(LoggedUpdate):
         self._log, self._writer, self._step = log, writer, step
         self._problem, self._is_inside = "", False
         self._details: dict[str, Any] = {}
+        #: Copies of the values that go with it, and that the writer has not been given.
+        self._loans: list[Loan] = []
         self._try(self._begin, began)
 
     def on_call(self, listener: Callable[..., Any], func: Any, *call: Any) -> Any:
@@ -125,17 +171,30 @@ class _Logged(LoggedUpdate):
         return listener(func, *call)
 
     def commit(self, state: list[Fingerprint], total: int) -> None:
+        log, digest = self._log, combine(state)
         details = {"problem": self._problem} if self._problem else self._details
-        work, reading = self._log.work_since(), self._log.reader.mark()
+        work, reading = log.work_since(), log.reader.mark()
+        others, copies = ([], []) if self._problem else (self._outside(), self._loans)
+        values: Iterable[Any] = loans.together(copies)
 
-        def text() -> bytes:
+        def text(details: dict[str, Any]) -> bytes:
             with reading():
-                whole = details | {KEY: work.packed()}
+                whole = details | {KEY: work.packed(), "digest": digest}
+                whole["others"] = [host_bytes(each).hex() for each in others]
             return json.dumps(whole, separators=(",", ":"), default=parcel.encode).encode()
 
-        digest = combine(state)
-        term = draw(self._log.world.rank, digest)
-        self._writer.write_update(self._step, term, total, digest, text)
+        frame = Frame(self._step, 0, draw(log.world.rank, digest), total, digest, 0, 0, 0, 0)
+        if log.neighbours and "entries" in details:
+            log.neighbours.offer(self._step, lambda: b"".join([text(details), b"\n", *values]))
+            self._writer.write_update(frame, (), partial(text, {"checker": log.neighbours.checker}))
+            return
+        self._writer.write_update(frame, values, partial(text, details))
+        if log.neighbours:
+            log.neighbours.offer(self._step)
+
+    def _outside(self) -> list[Tensor]:
+        """The small tensors from outside the update that it has read."""
+        return []
 
     def _try(self, work: Callable[..., Any], *args: Any) -> Any:
         if self._problem:
@@ -188,18 +247,14 @@ class _Twinned(_Logged):
 class _Taped(_Logged):
     def _begin(self, began: list[Fingerprint]) -> None:
         log, state = self._log, self._log.state
-        self._pieces, self._pieces_bytes = list[Tensor](), 0
-        tensors = state.tensors()
-        parts = dict(zip(tensors, internals.locals_of(tensors.values()), strict=True))
-        own = {name: each for name, each in parts.items() if name not in log.shared}
-        others = [*state.buffers().values(), *state.extra_tensors()]
-        held = [*(parts[name] for name in parts.keys() - own.keys()), *map(local, others)]
+        own, shared = log.parts()
+        held = [*shared, *map(local, [*state.buffers().values(), *state.extra_tensors()])]
         log.held.hold(held := list(filter(internals.is_plain, held)))
-        follows = log.taped_step == self._step - 1 > 0
-        had_losses, log.losses = log.losses != self._writer.losses, self._writer.losses
-        self._is_whole = self._step % STRETCH_STEPS == 1 or had_losses or not follows
-        self._began, self._names_then, self._follows = began, list(tensors), follows
-        self._tape = Tape(own, [*held, *map(local, state.gradients())], self._is_whole, self._keep)
+        (step, loan), log.whole = log.whole, (0, None)
+        self._is_whole, self._follows = step == self._step, log.taped_step == self._step - 1 > 0
+        self._loans += [loan] if loan and self._is_whole else []
+        self._began, self._names_then, self._kept_bytes = began, list(state.tensors()), 0
+        self._tape = Tape(own, [*held, *map(local, state.gradients())], self._keep)
 
     def run(self, runner: Callable[[Call], Any], call: Call) -> Any:
         if self._is_inside or self._problem:
@@ -214,9 +269,6 @@ class _Taped(_Logged):
         self._problem = self._problem or self._tape.problem
         return result
 
-    def end(self) -> None:
-        self._try(self._hand_over)
-
     def close(self, left: Mapping[str, Tensor], state: list[Fingerprint]) -> None:
         self._try(self._close, left, list(left)[: len(state)])
 
@@ -229,7 +281,6 @@ class _Taped(_Logged):
             log.left = dict(zip(self._names, [*state, *self._others], strict=True))
             if not self._follows:
                 before = dict(zip(self._names_then, self._began, strict=False))
-            log.taped_step = self._step
             self._details |= {
                 "is whole": self._is_whole,
                 "before": combine([before.get(name, 0) for name in self._details["own"]]),
@@ -252,32 +303,25 @@ class _Taped(_Logged):
 
     def _close(self, left: Mapping[str, Tensor], names: list[str]) -> None:
         self._details = self._tape.end(left, (n for n in names if n not in self._log.shared))
-        self._hand_over()
         self._problem = self._problem or self._tape.problem
+        self._log.taped_step = 0 if self._problem else self._step
         others = [name for name in list(left)[len(names) :] if name in self._details["results"]]
         #: The fingerprints of what it has left besides the state, and the names of both.
         self._others = self._log.held.peek([left[name] for name in others])
         self._names = names + others
 
+    def _outside(self) -> list[Tensor]:
+        return self._tape.others
+
     def _keep(self, values: list[Tensor]) -> None:
-        is_alike = len({each.device for each in values}) == 1
-        for together in [values] if is_alike else ([each] for each in values):
-            with internals.unwatched():
-                self._pieces.append(internals.joined(together).to("cpu", non_blocking=True))
-            self._pieces_bytes += self._pieces[-1].nbytes
-        if self._pieces_bytes >= PIECE_BYTES and self._writer.newest_step == self._step:
-            self._hand_over()
-
-    def _hand_over(self) -> None:
-        pieces, reading = self._pieces, self._log.reader.mark()
-
-        def on_host() -> list[Any]:
-            with reading(), internals.unwatched():
-                return [each.numpy() for each in pieces]
-
-        if pieces:
-            self._writer.write_values(self._step, on_host, self._pieces_bytes)
-        self._pieces, self._pieces_bytes = [], 0
+        """The update may write them next, so they are copied. The writer frees each copy soon."""
+        log, writer = self._log, self._writer
+        self._loans.append(Loan(values, log.reader, lends=False))
+        self._kept_bytes += self._loans[-1].size_bytes
+        is_due = self._kept_bytes >= loans.PIECE_BYTES and writer.newest_step == self._step
+        if is_due and not log.neighbours:
+            writer.write_values(self._step, loans.together(self._loans), self._kept_bytes)
+            self._loans, self._kept_bytes = [], 0
 
 
 def _sent_by(call: Collective) -> list[Tensor]:

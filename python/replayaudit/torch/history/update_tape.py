@@ -1,14 +1,15 @@
-"""Records an update that no replica repeats, so that another chip can (../lookback/updating.py).
+"""Records an update that no replica repeats, so that another chip can (tape_player.py).
 
 A *tape* lists the update's calls, with places in numbered storages for their tensors. It has the
 values of only those bytes that a call read and no earlier call made: chiefly this rank's shard of
-the summed gradient. The weights and the optimizer's state are in it only now and then, since a
+the summed gradient. The weights and the optimizer's state go with it only now and then, since a
 replayer carries its own from step to step. See journal/replaying-updates.md.
 
 Nothing here needs to see every write. One that it misses gives the replayer other results, and
 that keeps the doubt. It must only never take the chip's own work for an input.
 """
 
+import functools
 import re
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -21,6 +22,7 @@ from torch import Tensor, UntypedStorage
 
 from replayaudit.torch import internals
 from replayaudit.torch.capture.call import Call
+from replayaudit.torch.history.loans import copied_to_host
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import (
     SEQUENCES,
@@ -96,14 +98,13 @@ class _Room:
 class Tape:
     """`own` is the state that a replayer carries. `held` is all else that the update may read.
 
-    `keep` is given the bytes that go into the log, in order, and must copy them.
+    `keep` is given the tensors whose elements go with the tape, in order, and must copy them.
     """
 
     def __init__(
         self,
         own: Mapping[str, Tensor],
         held: Iterable[Tensor],
-        is_whole: bool,
         keep: Callable[[list[Tensor]], None],
     ) -> None:
         self._rooms, self._keep = dict[int, _Room](), keep
@@ -112,6 +113,8 @@ class Tape:
         self._entries: list[tuple[Any, ...]] = []
         #: The fingerprints of all that it has sent.
         self.sent: list[Fingerprint] = []
+        #: Copies of the small tensors from outside the update that it has read.
+        self.others: list[Tensor] = []
         #: Why no replay could repeat it, or "".
         self.problem = ""
         #: Whether the optimizers have stepped. An evaluation may follow, which is left out.
@@ -120,8 +123,6 @@ class Tape:
             for room in map(self._room, tensors):
                 room.origin, room.lasts = origin, True
         self._own = {name: self._view(each) for name, each in own.items()}
-        if is_whole:
-            self._give(list(own.values()), is_state=True)
         for each in own.values():
             self._room(each).add(*parcel.span_of(each))
 
@@ -212,7 +213,7 @@ class Tape:
                 return True
         return False
 
-    def _give(self, tensors: Sequence[Tensor], is_state: bool = False) -> bool:
+    def _give(self, tensors: Sequence[Tensor]) -> bool:
         """Logs the bytes of these that a replayer lacks, or returns False."""
         wanted = []
         for each in tensors:
@@ -222,20 +223,30 @@ class Tape:
             if (view := self._view(each, room)) in room.covered:
                 continue
             span = parcel.span_of(each)
-            if room.gaps(*span) and not (is_state or self._may_log(each, room)):
+            if room.gaps(*span) and not self._may_log(each, room):
                 return False
             wanted.append((each, room, view, span))
-        places, values = [], []
+        places, values = list[list[Any]](), list[Tensor]()
         for each, room, view, span in wanted:
             for start, stop in room.gaps(*span):
                 room.add(start, stop)
-                places.append((room.number, start, stop, room.origin is _Origin.OTHER))
-                with internals.unwatched():
-                    values.append(bytes_of(each.untyped_storage(), start, stop))
+                value = each
+                if (start, stop) != span or not each.is_contiguous():
+                    with internals.unwatched():
+                        value = bytes_of(each.untyped_storage(), start, stop)
+                if room.origin is _Origin.OTHER:
+                    self._add("other", room.number, start, stop, len(self.others))
+                    self.others += copied_to_host([value])
+                    continue
+                values.append(value)
+                if places and places[-1][::2] == [room.number, start]:
+                    places[-1][2] = stop
+                else:
+                    places.append([room.number, start, stop])
             room.covered.add(view)
         if places:
             self._keep(values)
-            self._add("state" if is_state else "give", places)
+            self._add("give", places)
         return True
 
     def _may_log(self, tensor: Tensor, room: _Room) -> bool:
@@ -261,7 +272,7 @@ class Tape:
         key = tensor.dtype, tensor.storage_offset(), tensor.shape, tensor.stride()
         if (view := room.views.get(key)) is None:
             view = room.views[key] = len(self._views)
-            self._views.append((self._number(tensor), *key))
+            self._views.append((self._number(tensor), _name_of(key[0]), *key[1:]))
         return view
 
     def _number(self, tensor: Tensor) -> int:
@@ -281,3 +292,8 @@ class Tape:
         if len(self._entries) >= MAX_ENTRIES:
             self.problem = self.problem or "it has too many calls"
         self._entries.append(entry)
+
+
+@functools.cache
+def _name_of(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")

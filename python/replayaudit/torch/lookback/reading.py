@@ -31,6 +31,7 @@ from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
 from replayaudit.torch.history.own_disks import NOTES
 from replayaudit.torch.history.replay_log import IN_RUN_FOLDER
+from replayaudit.torch.history.tape_player import Verdict
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import combine, fingerprints
 from replayaudit.torch.state.training import resolved
@@ -219,8 +220,16 @@ class AttemptLog:
             raise self.of(rank).damaged(step) from None
 
     @_from_either_copy
-    def update_values(self, rank: int, step: int) -> bytes:
+    def update_values(self, rank: int, step: int) -> bytearray:
         return self.of(rank).update_values(step)
+
+    @_from_either_copy
+    def verdict(self, checker: int, rank: int, step: int) -> Verdict:
+        """What one rank found as it replayed the other's update."""
+        checked, *verdict = json.loads(self.of(checker).verdict(step))
+        if checked != rank:
+            raise LogError(f"rank {checker} did not replay the updates of rank {rank}")
+        return Verdict(*verdict)
 
     @_from_either_copy
     def check_after_sums(self, rank: int, step: int) -> None:
@@ -254,7 +263,9 @@ class AttemptLog:
         if not self._owners:
             self._lay_out(rank, weights)
         known, self._rows_step = self._rows_step, 0
-        starts = [frames[each].whole_step for each in self._owners]
+        # An earlier release packed all weights, and did not say so.
+        width = self.heading(rank).get("width", weights.width)
+        starts = [frames[each].whole_step if width else step for each in self._owners]
         starts = [known + 1 if start <= known <= step else start for start in starts]
         count = max(1, _TOGETHER_BYTES // weights.slice_bytes)
         # One core would take minutes for a step of a large model. Small slices only hold the GIL.
@@ -263,7 +274,7 @@ class AttemptLog:
             together = count if each >= max(starts) else 1
             rows = (row for row in range(0, len(starts), together) if each >= starts[row])
             parts = [slice(row, row + together) for row in rows]
-            list(run(partial(self._advance, each, weights.width), parts))
+            list(run(partial(self._advance, each, width), parts))
         self._rows_step = step
         return [self._section(*each, weights) for each in enumerate(self.places(rank))]
 
@@ -298,10 +309,14 @@ class AttemptLog:
         for place, log in enumerate(logs):
             packed = log.packed_weights(step)
             try:
-                planes[place] = differences.expand(packed, rows.shape[1], using)
+                if width:
+                    planes[place] = differences.expand(packed, rows.shape[1], using)
+                else:
+                    rows[place] = np.frombuffer(packed, np.uint8)
             except ValueError:
                 raise log.damaged(step) from None
-        differences.apply(rows, planes, [each.whole_step == step for each in frames], width)
+        if width:
+            differences.apply(rows, planes, [each.whole_step == step for each in frames], width)
         for row, frame, log in zip(rows, frames, logs, strict=True):
             if checksum(row) != frame.weights_checksum:
                 raise log.damaged(step)
