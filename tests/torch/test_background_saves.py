@@ -168,6 +168,28 @@ def test_an_alarm_during_a_background_save_gets_its_rescue(play, step, is_damage
     assert play(alarm, step, is_damaged) == ([["h1"]] * 3, grades)
 
 
+def repairs_during_a_save(loop):
+    def strike(result):
+        if small_jobs.NOW["step"] == 6 and loop.rank == 1 and not small_jobs.NOW["strikes"]:
+            small_jobs.flip(result, 22)
+
+    small_jobs.override("aten::mm", after=strike)
+    for done in loop.steps(8, on_error="repair", rescue=False, replay_share=1):
+        if done == 0:
+            Gate(shards, "write").open_once_awaited(loop.audit)
+        if done == 7:  # The service hears of the new attempt first.
+            reporting.report(loop.audit._world, 3)
+    return loop.audit.lineage.attempt
+
+
+def test_a_save_that_a_repairs_new_attempt_overtakes_is_still_certified(play, service, tmp_path):
+    assert play(repairs_during_a_save) == ([2] * 3, good(0, 4, 8))
+    assert "attempt-1-step-4" in service.grades(tmp_path.name)
+    assert not any(
+        each["disputed"] for each in service.call("Checkpoints", run=tmp_path.name)["checkpoints"]
+    )
+
+
 def leaves_its_loop(loop):
     for done in loop.steps(8):
         if done == 0:
@@ -203,7 +225,7 @@ def none_beside_training(*args, real=staging.fingerprint_on):
 
 
 def short_of_memory(loop, owner, name, stand_in):
-    if loop.rank == 1:
+    if loop.rank == 1 or stand_in is none_beside_training:  # A writer then reads its own file.
         setattr(owner or staging, name, stand_in)
     for done in loop.steps(6):
         if done == 4:

@@ -18,13 +18,14 @@ from tests.support.ranks import on_ranks
 ROOT = Path(__file__).parents[2]
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3", "--standalone"]
 TORCHRUN += ["--local-addr=127.0.0.1"]
-#: Runs a script, but the first time its last rank dies in step 8.
+#: Runs a script, but the first time its last rank dies in step 8, once step 5 is saved.
 MORTAL = """
 import os, runpy, sys, torch.optim.optimizer as optimizers
 steps = []
 def count(*_):
     steps.append(1)
     if len(steps) == 8 and os.environ["RANK"] + os.environ["TORCHELASTIC_RESTART_COUNT"] == "20":
+        sys.modules["replayaudit.torch"].Audit.active[0]._stepper.writer.background.join()
         os._exit(1)
 optimizers.register_optimizer_step_pre_hook(count)
 sys.path.insert(0, os.path.dirname(sys.argv[1]))
