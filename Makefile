@@ -353,12 +353,17 @@ gpu-check: $(if $(WITH),,torch)
 
 # Deployment, against the real tools; see docs/operations.md. The first two need root, and Debian's
 # packages: buildah for one; slurmctld, slurmd, slurm-client and munge for the other.
-.PHONY: check-image check-slurm check-chart
+.PHONY: check-image check-slurm check-chart check-ft-launcher
 check-image: all
 	tests/deployment/image.sh
 
-check-slurm: all
+check-slurm: torch
 	tests/deployment/slurm.sh
+
+check-ft-launcher: torch
+	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --upgrade --target build/ft-launcher \
+		nvidia-resiliency-ext==0.4.1 defusedxml nvidia-ml-py
+	PYTHONPATH=$(CURDIR)/build/ft-launcher tests/deployment/ft_launcher.sh
 
 check-chart: all
 	test -x build/tools/bin/pip || $(PYTHON) -m venv build/tools

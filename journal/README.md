@@ -110,6 +110,11 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Loops on Accelerate, and `Trainer` with DeepSpeed](accelerate-and-trainer-with-deepspeed.md) |
 | | [Overlapped gathers, and context parallelism](overlapped-gathers-and-context-parallelism.md) |
 | | [The whole story at 4,096 ranks and beyond](the-whole-story-at-scale.md) |
+| | [A supervised PyTorch job under Slurm, Kubernetes and `ft_launcher`](a-pytorch-job-under-a-scheduler.md) |
+| | [A rehearsal against a lab's own service](a-rehearsal-on-a-shared-service.md) |
+| | [Delivering a model with its certificate](delivering-a-model.md) |
+| | [Hosts from a command](hosts-from-a-command.md) |
+| | [Restarting on other ranks, and proving it in stretches](restarting-on-other-ranks.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/fixture"
@@ -155,6 +157,33 @@ func TestTheExampleHooksTouchOneHostAtMost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARehearsalReachesTheHookAndDrainsNothingAndHoldsUpNoRealHost(t *testing.T) {
+	t.Parallel()
+	c, bin := startCluster(t, 1), t.TempDir()
+	writeProgram(t, filepath.Join(bin, "scontrol"), []byte("#!/bin/sh\necho \"$@\" >>"+bin+"/told"))
+	writeProgram(t, filepath.Join(bin, "hook"), []byte("#!/bin/sh\nPATH="+bin+" exec "+inRepository(t, "deploy/hooks/slurm-drain.sh")))
+	c.restartWith("--hook", filepath.Join(bin, "hook"), "--hook-hosts-per-hour", "1")
+	awaitTold := func(want string) {
+		fixture.Eventually(t, "Slurm is told "+want, func() bool {
+			told, _ := os.ReadFile(filepath.Join(bin, "told"))
+			return strings.HasPrefix(string(told), want)
+		})
+	}
+	rehearsed := fixture.Inquest("rehearsal", 5, 2)
+	rehearsed[0].Sender.Host = "rehearsal1.invalid"
+	request := &api.SubmitRequest{Run: c.job("rehearsal").Run, Membership: c.job("rehearsal").Membership}
+	for _, e := range c.job("rehearsal").Own(rehearsed...) {
+		record, err := proto.Marshal(e)
+		fixture.Must(t, err)
+		request.Agent, request.Records = e.Sender.Host, [][]byte{record}
+		_, err = client.Node(c.addresses[0]).Submit(t.Context(), request)
+		fixture.Must(t, err)
+	}
+	awaitTold("ping\n")
+	c.write(fixture.Inquest("run", 5, 3)...)
+	awaitTold("ping\nupdate NodeName=h3 State=DRAIN")
 }
 
 // writeProgram keeps other tests from forking meanwhile. A child would inherit the open file, which then could not be run.

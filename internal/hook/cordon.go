@@ -30,6 +30,9 @@ func Cordon(account string, hostsPerHour int) (Hook, error) {
 	}
 	client := newClient(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}, DisableKeepAlives: true})
 	return Hook{Name: "cordon", Target: 1, HostsPerHour: hostsPerHour, Tell: func(ctx context.Context, e Event) error {
+		if IsRehearsal(e) {
+			return nil
+		}
 		if !nodeName.MatchString(e.GetHost()) {
 			return fmt.Errorf("not a node's name: %q", e.GetHost())
 		}

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -43,6 +44,12 @@ func kindOf(e Event) (kind, verdict string) {
 	}
 	return "suspect", ""
 }
+
+// No real host can have such a name, since the domain is reserved.
+var pretendHost = regexp.MustCompile(`^rehearsal[0-9]+\.invalid$`)
+
+// IsRehearsal reports whether an event is about one of the hosts that a rehearsal makes up.
+func IsRehearsal(e Event) bool { return pretendHost.MatchString(e.GetHost()) }
 
 // Hook is a destination for events. It may be sent the same one more than once.
 type Hook struct {
@@ -76,6 +83,9 @@ func Webhook(address string) (Hook, error) {
 		request.Header.Set("Idempotency-Key", e.GetId())
 		kind, _ := kindOf(e)
 		request.Header.Set("Replayaudit-Event", kind)
+		if IsRehearsal(e) {
+			request.Header.Set("Replayaudit-Rehearsal", "1")
+		}
 		return deliver(client, request, "the webhook")
 	}}, nil
 }
@@ -118,6 +128,7 @@ func Command(program string, hostsPerHour int) (Hook, error) {
 		kind, verdict := kindOf(e)
 		cmd.Env = append(os.Environ(), "REPLAYAUDIT_EVENT="+kind, "REPLAYAUDIT_VERDICT="+verdict, "REPLAYAUDIT_RUN="+e.GetRun(),
 			"REPLAYAUDIT_HOST="+e.GetHost(), "REPLAYAUDIT_CHIP="+e.GetChip(), "REPLAYAUDIT_SERIAL="+e.GetSerial(), fmt.Sprint("REPLAYAUDIT_STEP=", e.GetStep()))
+		cmd.Env = append(cmd.Env, "REPLAYAUDIT_REHEARSAL="+map[bool]string{true: "1"}[IsRehearsal(e)])
 		cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 		return cmd.Run()

@@ -45,7 +45,9 @@ func (s *server) newHookSender(h hook.Hook) *hookSender {
 	hs.sent.ledger, hs.sent.name = s.ledger, sentPrefix+h.Name
 	hs.overdue, hs.untargeted, hs.repeatedAt = map[string]bool{}, map[string]bool{}, map[string]time.Time{}
 	hs.sent.apply = func(d *api.Delivery) {
-		hs.counts(d.Verdict)[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		if !hook.IsRehearsal(&api.Verdict{Host: d.Host}) { // It must not hold up a real host's drain.
+			hs.counts(d.Verdict)[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		}
 		hs.overdue[d.Host] = hs.begun[d.Verdict] && !d.Done
 		if d.Done {
 			hs.untargeted[d.Verdict] = d.Target == 0
@@ -175,7 +177,7 @@ func (hs *hookSender) deliver(ctx context.Context, e hook.Event, roundBegan time
 	}
 	// Record the host against the rate limit before running the hook, because the node may die right
 	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
-	if hs.HostsPerHour > 0 && (!hs.begun[id] || time.Since(hs.counts(id)[ownHost]) >= time.Hour) {
+	if hs.HostsPerHour > 0 && !hook.IsRehearsal(e) && (!hs.begun[id] || time.Since(hs.counts(id)[ownHost]) >= time.Hour) {
 		if err := hs.checkRoom(e, roundBegan); err != nil {
 			return err
 		}

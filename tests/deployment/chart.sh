@@ -11,3 +11,4 @@ for values in service.nodes=3 'service.nodes=5,service.cordon=true,service.flags
         sed -n "/^ *- $verb\$/,/:\( \|\$\)/s/^ *- \"\?\(--[^\"]*\)\"\?\$/\1/p" $rendered | xargs --verbose bin/replayaudit $verb --help >/dev/null
     done
 done
+kubernetes-validate --strict examples/kubernetes/*.yaml
