@@ -1,4 +1,4 @@
-"""Runs a script under the launcher. The node in FAULTY errs unseen in step 5, and is caught in 8."""
+"""Runs a script under the launcher. The node in FAULTY errs unseen in step 5, and again in 8."""
 
 import os
 import sys
