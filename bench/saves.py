@@ -39,7 +39,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.tensor import DTensor, Shard
 
 from replayaudit.record.spool import find_command
-from replayaudit.torch import Audit, Framework, FrameworkAudit
+from replayaudit.torch import Audit, Framework, FrameworkAudit, Plan
 from replayaudit.torch.state.formats import read_distributed
 
 RANKS, WIDTH = 3, 2048
@@ -73,6 +73,9 @@ class Job(Framework):
 
     def read(self, path: Path, rank: int) -> dict[str, Any]:
         return read_distributed(path)
+
+    def plan(self) -> Plan:
+        return Plan()
 
     def gradient(self, rows: torch.Tensor) -> None:
         self.began = time.time(), time.thread_time()

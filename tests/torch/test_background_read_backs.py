@@ -7,7 +7,7 @@ import threading
 import pytest
 import torch
 
-from replayaudit.torch import Framework, FrameworkAudit, SetupError
+from replayaudit.torch import Framework, FrameworkAudit, Plan, SetupError
 from replayaudit.torch.checkpoint import bare_files, foreign, ownership
 from replayaudit.torch.state import formats
 from tests.torch import small_jobs
@@ -24,6 +24,9 @@ class Saves(Framework):
         self.loop, self.readers = loop, set()
         self.audit = FrameworkAudit(self, torch.device("cpu"), **loop.options, **options)
         self.audit.start(loop.model, loop.optimizer, 0)
+
+    def plan(self):
+        return Plan()
 
     def contents(self):
         return {"model": self.loop.model.state_dict(), "moments": self.loop.optimizer.state_dict()}
