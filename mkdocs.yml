@@ -33,6 +33,7 @@ nav:
   - Results and limits:
       - docs/results.md
       - docs/limits.md
+      - docs/known-issues.md
       - tests/promises.md
       - tests/adversarial/promises.md
   - Project:

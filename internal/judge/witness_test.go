@@ -110,6 +110,6 @@ func TestALinkToANamedChipCountsAgainAfterItsRepair(t *testing.T) {
 func stillOpen(t *testing.T, shows bool) {
 	t.Helper()
 	if !shows {
-		t.Error("the bug is gone: make the test require that, and delete its line in the README's known issues")
+		t.Error("the bug is gone: make the test require that, and delete its line in the known issues")
 	}
 }

@@ -48,10 +48,14 @@ def test_the_journal_lists_every_entry():
     assert unlisted == {"README.md"}
 
 
+def known_issues():
+    worst = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    return worst + (ROOT / "docs/known-issues.md").read_text().replace("](../", "](")
+
+
 def test_each_known_issue_names_its_test():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    tests = re.findall(r"\[`(\w+)`\]\((\S+)\)$", section, re.M)
-    assert len(tests) == section.count("\n- ")
+    tests = re.findall(r"\[`(\w+)`\]\((\S+)\)$", known_issues(), re.M)
+    assert len(tests) == known_issues().count("\n- ")
     assert [name for name, file in tests if f" {name}(" not in (ROOT / file).read_text()] == []
 
 
@@ -62,8 +66,8 @@ def test_each_expected_failure_is_a_known_issue():
     ]
     for each in (ROOT / "tests").rglob("test_*.py"):
         names += re.findall(r"^@pytest.mark.xfail.*?^def (\w+)", each.read_text(), re.M | re.S)
-    readme = (ROOT / "README.md").read_text()
-    assert names and [name for name in names if f"[`{name}`]" not in readme] == []
+    listed = known_issues()
+    assert names and [name for name in names if f"[`{name}`]" not in listed] == []
 
 
 @each_of(MANUALS)

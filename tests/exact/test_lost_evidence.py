@@ -1,4 +1,4 @@
-"""An open bug of the exact library. The README's known issues describe it."""
+"""An open bug of the exact library. The known issues describe it."""
 
 from pathlib import Path
 from typing import Any

@@ -1,4 +1,4 @@
-"""An open bug of retention. The README's known issues describe it."""
+"""An open bug of retention. The known issues describe it."""
 
 from pathlib import Path
 

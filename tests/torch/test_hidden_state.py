@@ -1,4 +1,4 @@
-"""Open bugs of state and settings that the audit cannot read. See the README's known issues."""
+"""Open bugs of state and settings that the audit cannot read. See the known issues."""
 
 import sys
 
