@@ -116,6 +116,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Hosts from a command](hosts-from-a-command.md) |
 | | [Restarting on other ranks, and proving it in stretches](restarting-on-other-ranks.md) |
 | | [Replaying updates](replaying-updates.md) |
+| | [Changes, build by build, up to 0.4.0.dev8](changes-build-by-build.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |
