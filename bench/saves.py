@@ -18,6 +18,7 @@ The first save of each job is left out, since it also allocates its memory.
 
 import argparse
 import contextlib
+import ctypes
 import itertools
 import json
 import os
@@ -194,12 +195,13 @@ def _certified(run: Path) -> dict[int, float]:
 
 def disk(folder: Path, size_gb: float) -> dict[str, Any]:
     """The limits: to write and sync as many bytes in as many files, and to copy a rank's share."""
-    block = os.urandom(1 << 24)
+    block, begin_writing = os.urandom(1 << 24), ctypes.CDLL(None).sync_file_range
 
     def write(rank: int) -> None:
         with open(folder / str(rank), "wb", buffering=0) as file:
             for _ in range(max(1, round(size_gb * 1e9 / RANKS / len(block)))):
                 file.write(block)
+                begin_writing(file.fileno(), ctypes.c_int64(0), ctypes.c_int64(0), 2)
             os.fsync(file.fileno())
 
     began = time.monotonic()

@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -16,6 +17,7 @@ from replayaudit.group import background
 from replayaudit.torch import StoppedError
 from replayaudit.torch.checkpoint import metadata, shards, staging
 from replayaudit.torch.history.step_log import StepLog
+from replayaudit.torch.internals import unpickling
 from replayaudit.torch.state import formats
 from tests.torch import small_jobs
 from tests.torch.saving_jobs import Gate, good, train_on
@@ -275,6 +277,12 @@ class Allowed:
 
     def __reduce__(self):
         return Allowed, (True,)
+
+
+def test_a_save_leaves_the_crcs_of_other_threads_alone():
+    with ThreadPoolExecutor(1) as other, unpickling.without_crcs():
+        assert other.submit(torch.serialization.get_crc32_options).result()
+    assert torch.serialization.get_crc32_options()
 
 
 def test_a_read_back_leaves_the_safe_globals_of_other_threads_alone(tmp_path):

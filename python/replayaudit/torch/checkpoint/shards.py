@@ -4,6 +4,7 @@ It holds the tensors as `torch.distributed.checkpoint` stores them, one `torch.s
 Then come an index of them in JSON, the index's length, and a hash of all that goes before.
 """
 
+import ctypes
 import json
 import os
 from collections.abc import Callable, Iterable
@@ -15,9 +16,13 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
+from replayaudit.torch.internals.unpickling import without_crcs
 from replayaudit.torch.state.formats import load_part
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
+#: The disk is told to begin on each so many bytes, and so works while the next are hashed.
+_PIECE_BYTES, _SYNC_FILE_RANGE_WRITE = 8 << 20, 2
+_sync_file_range = getattr(ctypes.CDLL(None), "sync_file_range", lambda *_: 0)
 
 
 class Record(NamedTuple):
@@ -51,7 +56,7 @@ def write(
     The tensors must come from `staging.copy_out`.
     """
     records = []
-    with open(path, "wb") as file:
+    with open(path, "wb") as file, without_crcs():  # The file has a hash of its own.
         sink = _HashingSink(file)
         for record, values in tensors:
             start = file.tell()
@@ -74,12 +79,18 @@ class _HashingSink:
     def __init__(self, file: Any) -> None:
         self._file, self.digest = file, xxhash.xxh3_128()
         self._error: OSError | None = None
+        self._unsent_bytes = 0
 
     def write(self, data: bytes | memoryview) -> None:
-        self.digest.update(data)
+        whole = memoryview(data).cast("B")
         try:
-            if not self._error:
-                self._file.write(data)
+            for start in range(0, 0 if self._error else len(whole), _PIECE_BYTES):
+                self.digest.update(piece := whole[start : start + _PIECE_BYTES])
+                self._unsent_bytes += self._file.write(piece)
+                if self._unsent_bytes >= _PIECE_BYTES:
+                    to_the_end = ctypes.c_int64(0), ctypes.c_int64(0)
+                    _sync_file_range(self._file.fileno(), *to_the_end, _SYNC_FILE_RANGE_WRITE)
+                    self._unsent_bytes = 0
         except OSError as error:
             self._error = error
 
