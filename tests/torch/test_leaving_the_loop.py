@@ -138,6 +138,31 @@ def proves_step_3(me, how):
         ends_at_step_3(me, how)
 
 
+def leaves_in_a_turn(me, last, is_whole):
+    model, best = DDP(mlp()), torch.optim.SGD(mlp().parameters())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    steps = me.steps(model, optimizer, 9, extra={"schedule": schedule, "seldom": best})
+    for rows in steps:
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        best.param_groups[0]["lr"] = min(NOW["step"], 1)
+        if NOW["step"] < last or is_whole:
+            schedule.step()
+        if NOW["step"] == last:
+            break
+    me.audit.finish()
+
+
+@pytest.mark.parametrize(
+    ("last", "is_whole", "saved"), [(3, True, 3), (3, False, 2), (4, False, 2)]
+)
+def test_a_turn_that_is_left_halfway_gets_no_checkpoint(tmp_path, last, is_whole, saved):
+    got = run(tmp_path, leaves_in_a_turn, last, is_whole, ranks=2)
+    assert (got.error, got.recommended) == ("", saved)
+
+
 KEEPS_ITS_STEPS = """
 import sys, torch
 from replayaudit.torch import Audit
