@@ -131,7 +131,8 @@ def measure(options, parallel, mode):
         notes += " log" * last.logs + " OUTLIER" * any(step.replayed for step in own["usual"])
         rows = {"all" if kind == "audited" else Path(kind).name: (rank.EVERY_CHECK, notes)}
         if kind == "audited":
-            rows["budget"] = last.plan, "checksums {}%, sample 1/{}".format(*last.plan)
+            note = "checksums {}%, sample 1/{}".format(*last.plan) + f", told {100 * last.told:.1f}"
+            rows["budget"] = last.plan, note
         for name, (plan, note) in rows.items():
             results[name] = (row := costs.row(*plan)) | {"notes": note}
             print(f" {name:6}", *(f"{each:4}" for each in row.values()), note, flush=True)

@@ -35,6 +35,7 @@ class Step(NamedTuple):
     #: The budget's choice: the steps in 100 with checksums, the steps between samples, and whether
     #: it sheds hashes.
     plan: tuple[int, int, bool]
+    told: float  #: what it reckons that the plan costs
     logs: bool  #: whether the replay log is on
     parts: dict[str, float]  #: seconds, as a mean over the ranks
 
@@ -100,11 +101,13 @@ def train(options, parallel, mode, folder, kind, rank, pipe, frozen_s):
                 dcp.async_save(state, checkpoint_id=folder / str(done), process_group=writers)
             spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
-        plan, logs = EVERY_CHECK, any(folder.glob("run/replay-log/*/*"))
+        plan, told, logs = EVERY_CHECK, 0.0, any(folder.glob("run/replay-log/*/*"))
         if has_budget:
             chosen = audit._stepper.gradient.spending._reviewed
             plan = chosen.percent, chosen.sample_period, bool(chosen.hashes)
-        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, plan, logs, parts))
+            told = audit.lineage.budget.cost
+        facts = "replay" in labels, parameters, plan, told, logs
+        pipe.send(Step(*spent, peak_kb << 10, *facts, parts))
 
 
 def shard(dtype, model):

@@ -1,8 +1,9 @@
 """Times the audit's own work in a step, by part, while a `Stopwatch` runs.
 
 Whole steps vary by more than the checks cost, so the clocks are around the checks themselves. On a
-CPU they count a thread's processor time, which leaves out waits for other ranks. On a GPU they are
-events, which are read once the device has passed them, and never waited for.
+CPU they are wall clocks, since the job's thread also sleeps in a check: until the check's other
+threads have woken and finished, or while the service has its core. On a GPU they are events, which
+are read once the device has passed them, and never waited for.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Literal, ParamSpec, TypeVar
 
 import torch
@@ -20,7 +22,7 @@ T = TypeVar("T")
 #: "job" is the job's own work, where the audit has called it. The others are fields of `Costs`.
 Part = Literal["job", "rest", "gathers", "results", "products"]
 
-#: What a step's whole length is read from. A benchmark that freezes the job puts its own here.
+#: What the job's thread is timed by. A benchmark that freezes the job puts its own here.
 wall_s: Callable[[], float] = time.perf_counter
 _running: "Stopwatch | None" = None
 _NOT_TIMED = contextlib.nullcontext()
@@ -41,14 +43,18 @@ class Stopwatch:
         self._device, self._thread = device, _Thread()
         self._on_gpu = device.type == "cuda"
         self._spans: list[tuple[Part, Any, Any]] = []
-        self._ends = [self._mark() if self._on_gpu else wall_s()]
+        self._job_thread, self._beside = threading.get_ident(), self._own_threads_s()
+        self._ends = [self._mark()]
         _running = self
 
     def stop(self) -> None:
         global _running
         if _running is self:
             _running = None
-        self._ends[1:] = [self._mark() if self._on_gpu else wall_s()]
+        self._ends[1:] = [self._mark()]
+        # Such a thread takes one of the cores that the job divides its work among.
+        spent = self._own_threads_s() - self._beside
+        self._spans += [("rest", 0, each / torch.get_num_threads()) for each in spent.values()]
 
     def read(self) -> Counter[Part] | None:
         """After `stop`: the seconds of each part, or None while the device has yet to get there."""
@@ -77,9 +83,19 @@ class Stopwatch:
                 self._spans.append((old, thread.since, now))
             thread.since = now
 
+    def _own_threads_s(self) -> Any:
+        """The processor time of those that work in every step, as the log's does, on a CPU."""
+        seconds: Any = Counter()
+        for each in () if self._on_gpu else threading.enumerate():
+            if each.name.startswith("replayaudit") and "checkpoint" not in each.name:
+                with contextlib.suppress(OSError, ValueError):
+                    counts = Path(f"/proc/self/task/{each.native_id}/schedstat").read_text()
+                    seconds[each.native_id] = int(counts.partition(" ")[0]) / 1e9
+        return seconds
+
     def _mark(self) -> Any:
-        if not self._on_gpu:
-            return time.thread_time()
+        if not self._on_gpu:  # The job goes on while another thread waits for a core.
+            return wall_s() if threading.get_ident() == self._job_thread else time.thread_time()
         cuda: Any = torch.cuda
         (event := cuda.Event(enable_timing=True)).record(cuda.current_stream(self._device))
         return event

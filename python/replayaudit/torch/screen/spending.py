@@ -141,12 +141,15 @@ class Spending:
         mine = {
             "sum": [bool(own), *(own or Costs())],
             "max": [keeps_all, limit, floor, settings.replay_share],
-            "min": reach,
+            # Ranks wait for each other at the tally, as they would have at the next collective.
+            # The last to come waits only for the audit.
+            "min": [own.rest if own else math.inf, *reach],
         }
         found = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _merged))
-        (ranks, *totals), reach = found["sum"], Reach(*found["min"])
+        (ranks, *totals), reach = found["sum"], Reach(*found["min"][1:])
         keeps_all, limit, floor, sample_share = found["max"]
-        costs = timed = Costs(*(round(each / max(1, ranks), 5) for each in totals))
+        timed = Costs(*(round(each / max(1, ranks), 5) for each in totals))
+        costs = timed = timed._replace(rest=min(timed.rest, round(found["min"][0], 5)))
         if sample_share:  # It is the operator's, and is not shed.
             costs = costs._replace(rest=costs.rest + costs.sample * sample_share, sample=0)
         is_free = ranks and not keeps_all
