@@ -1,7 +1,7 @@
 # Checksums inside a product's kernel
 
 **The problem.** Checksums of products are the largest cost of a rank in a large job, and the budget must keep them in about 61% of the steps.
-They read both operands, and the result as float32. A kernel that took them while it multiplied would save those passes. **We did not get one.**
+They read both operands, and the result as float32. A kernel that took them while it multiplied would save those passes. **A trial of one keeps the job's bits at a third of the cost, but is not in the library.**
 
 ## The roofline
 
@@ -18,15 +18,28 @@ In all that is 10 to 12 ms beside a product of 150 to 200 ms, and within twice t
 
 ## On a CPU
 
-These options were weighed from what we know of oneDNN's interface. None was built.
+`bench/screen/in_the_kernel.py` tries three ways, on one Zen 5 core with busy neighbours (`in-the-kernel.jsonl`). They are forward products of 2,048 tokens in bfloat16.
+The figures are processor time over PyTorch's own product, in %: medians of 25 rounds by turns, whose quartiles lie about 3 points either way. **All kept every bit.**
 
-| option | why not |
-|---|---|
-| A post-op of oneDNN's | Those work on each element by itself, and cannot add up a row |
-| The checksums of B as further columns of B | oneDNN packs B where we cannot reach it, so B would be copied. Two bfloat16 terms hold 16 bits, and the limit needs 19 |
-| A product of our own, from oneDNN's small kernels | It must add in the order of oneDNN's own, which depends on the shape, the threads and the processor, and be as fast with AMX. We had no Xeon to try that on |
+| inner size × columns | 2,048 × 2,048 | 2,048 × 7,168 | 7,168 × 2,048 |
+|---|---|---|---|
+| Today's passes | 12.2 | 8.0 | 6.8 |
+| Panels of 256 rows, each checked while it is in the cache | 15.3 | 13.1 | 7.9 |
+| Panels of 64 rows | 32.1 | 46.9 | 40.9 |
+| 48 checksums appended to the weight, as a lower bound | 7.2 | 5.6 | 3.9 |
+| A kernel of our own, unchecked | 1.0 | −1.4 | 32.6 |
+| **The same with its checksums** | **3.3** | **1.6** | 36.1 |
 
-So we tried to bring the passes nearer to their bounds. These are medians in ms, by turns, with a left operand of 14 million elements unless it says otherwise.
+- **Panels lose,** since oneDNN packs the whole weight again for each.
+- **Appended columns** were timed without making them, copying the weight, or comparing anything. With those they would cost what today's passes do.
+- **A post-op cannot do it.** This oneDNN has only `binary`, `eltwise`, `prelu`, `sum` and `dw`. None adds up a row, or has a second output. So there was nothing to time.
+- **Our own kernel's checksums cost 2.3 to 3.5 points,** about a third of today's. It folds the weight as it packs it, multiplies by the checksums as by one more tile, and folds the sums in their registers.
+  It first differed in 1 result of 4,500. oneDNN adds chunks of 1,024 terms by themselves here, which the script finds by trying.
+
+**That kernel is not in the library.** It has one thread, one layout of three and one instruction set, and is slow once a tile of the weight outgrows the second cache. It would have to follow oneDNN's order for each shape and number of threads, and MKL's for float32.
+And it would replace the job's own kernel, for a gain of about two points of a step on CPUs, where no large job trains. It does show that the design can keep both bits and speed.
+
+We also tried to bring the passes nearer to their bounds. These are medians in ms, by turns, with a left operand of 14 million elements unless it says otherwise.
 
 | change, by itself | before | after | kept |
 |---|---|---|---|
