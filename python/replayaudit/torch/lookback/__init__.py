@@ -8,6 +8,7 @@ what follows from that. To read the code:
 2. replayer.py: stands in for the script's audit, and takes over once it has seen one step.
 3. tasks.py: takes stretches of steps from the command, and reports on each step.
 4. reading.py: gets a step from the log (../history), and checks it. setting.py puts it in place.
+   read_ahead.py hides the delay of the storage.
 5. repeating.py runs it, and answering.py answers its collectives. updating.py repeats its update.
 6. beyond_the_log.py: finds what it read or left that the log lacks, and so keeps the doubt.
 """

@@ -26,7 +26,7 @@ from replayaudit.job import PRIME
 from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
 from replayaudit.torch.history import differences, own_disks
-from replayaudit.torch.history.log_files import Frame, LogError, RankLog, Source, checksum
+from replayaudit.torch.history.log_files import Folder, Frame, LogError, RankLog, Source, checksum
 from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
 from replayaudit.torch.history.own_disks import NOTES
@@ -34,6 +34,7 @@ from replayaudit.torch.history.replay_log import IN_RUN_FOLDER
 from replayaudit.torch.history.tape_player import Verdict
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import combine, fingerprints
+from replayaudit.torch.lookback.read_ahead import ReadAhead, Readers
 from replayaudit.torch.state.training import resolved
 
 #: Slices are unpacked together up to this size, since each call of NumPy's has its price.
@@ -101,7 +102,7 @@ class AttemptLog:
             self._folder = folder / IN_RUN_FOLDER
         self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
         #: By rank: where its files are, with the place in use first.
-        self._sources: list[list[Path | Source]] = [[self._folder]] * order.ranks
+        self._sources: list[list[Source]] = [[Folder(self._folder)]] * order.ranks
         self._hosts_and_copies: list[tuple[own_disks.Remote, own_disks.Remote]] = []
         if note.on_own_disks:
             others, notes = own_disks.next_hosts(note.chips), [board / NOTES, folder / NOTES]
@@ -109,6 +110,7 @@ class AttemptLog:
             self._hosts_and_copies = [(hosts[host], hosts[other]) for host, other in others.items()]
             self._sources = [[hosts[each.host], hosts[others[each.host]]] for each in note.chips]
         self._peers, self._places = dict[int, list[int]](), dict[int, list[Place]]()
+        self._readers = Readers()
         self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)), "replayaudit unpacking")
         #: What each peer logged of the weights, those ranks, and the step that they are of.
         self._rows, self._owners, self._rows_step = np.empty((0, 0), np.uint8), list[int](), 0
@@ -119,7 +121,8 @@ class AttemptLog:
 
     def of(self, rank: int) -> RankLog:
         if rank not in self._logs:
-            self._logs[rank] = RankLog(self._sources[rank][0], self._key, self._note.launch, rank)
+            source = ReadAhead(self._sources[rank][0], self._ranks)
+            self._logs[rank] = RankLog(source, self._key, self._note.launch, rank)
         return self._logs[rank]
 
     def change_copy(self, rank: int) -> bool:
@@ -157,7 +160,7 @@ class AttemptLog:
     @_from_either_copy
     def frames(self, step: int) -> list[Frame]:
         """A launch has each step once, in whichever of its attempts."""
-        return [self.of(rank).frame(step) for rank in range(self._ranks)]
+        return self._readers.map(lambda rank: self.of(rank).frame(step), self.ranks)
 
     def places(self, rank: int) -> list[Place]:
         if rank not in self._places:
@@ -168,7 +171,8 @@ class AttemptLog:
         """The ranks that share weights with it, in a ring that begins with itself."""
         if rank not in self._peers:
             first = _widest(self.places(rank)).first_rank
-            ring = ((rank + each) % self._ranks for each in range(self._ranks))
+            ring = [(rank + each) % self._ranks for each in self.ranks]
+            self._readers.map(self.places, ring)
             self._peers[rank] = [r for r in ring if _widest(self.places(r)).first_rank == first]
         return self._peers[rank]
 
@@ -210,7 +214,7 @@ class AttemptLog:
     @_from_either_copy
     def update(self, rank: int, step: int) -> dict[str, Any]:
         """Its details, with the "digest" of the state that it left, which all ranks vouch for."""
-        frames = [self.of(each).update_frame(step) for each in self.ranks]
+        frames = self._readers.map(lambda each: self.of(each).update_frame(step), self.ranks)
         total, own = sum(each.term for each in frames) % PRIME, frames[rank]
         if draw(rank, own.held) != own.term or {each.total for each in frames} != {total}:
             raise LogError(f"the log of update {step} is not what the ranks tallied in that step")
@@ -306,8 +310,10 @@ class AttemptLog:
         rows, logs = self._rows[some], [self.of(rank) for rank in self._owners[some]]
         using = zstandard.ZstdDecompressor()
         planes, frames = np.empty_like(rows), [log.frame(step) for log in logs]
-        for place, log in enumerate(logs):
-            packed = log.packed_weights(step)
+        read = self._readers.map(
+            lambda rank: self.of(rank).packed_weights(step), self._owners[some]
+        )
+        for place, (log, packed) in enumerate(zip(logs, read, strict=True)):
             try:
                 if width:
                     planes[place] = differences.expand(packed, rows.shape[1], using)
