@@ -47,10 +47,17 @@ class Upkeep:
                 os.utime(path, (time.time(), written_s))
         if time.monotonic() >= self._due_s:
             notes = list(self._notes())
-            for note in notes:
+            are_many = len(notes) > FEW_NOTES
+            for note in () if are_many and self._was_refreshed() else reversed(notes):
                 with contextlib.suppress(OSError):
                     os.utime(note)
-            self._due_s = time.monotonic() + PAUSE_S * (len(notes) > FEW_NOTES)
+            self._due_s = time.monotonic() + PAUSE_S * are_many
+
+    def _was_refreshed(self) -> bool:
+        """Whether an earlier start has lately got through all notes. The key is its last."""
+        with contextlib.suppress(OSError):
+            return 0 <= time.time() - (self._folder / _NOTES[0]).stat().st_mtime < PAUSE_S / 2
+        return False
 
     def _notes(self) -> Iterator[Path]:
         yield from (self._folder / name for name in (*_NOTES, *_FOLDERS))

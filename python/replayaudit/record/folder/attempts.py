@@ -57,11 +57,13 @@ class Attempts:
         self.path = Path(path).resolve()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
         self._spools, self._launches = self.path / "spools", self.path / "launches"
-        for each in (self._attempts, self._open, self._spools, self._launches):
-            each.mkdir(parents=True, exist_ok=True)
+        there: list[str] = []
         # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
         with contextlib.suppress(OSError):
-            os.scandir(self.path).close()
+            there = os.listdir(self.path)
+        for each in (self._attempts, self._open, self._spools, self._launches):
+            if each.name not in there:  # Thousands of ranks would queue for the folder's lock.
+                each.mkdir(parents=True, exist_ok=True)
         self._shared_service, self._plain, self._history = "", False, ""
         self.upkeep = Upkeep(self.path)
 
