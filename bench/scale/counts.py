@@ -41,7 +41,7 @@ def count_calls(shared: Path) -> Callable[[], dict[str, int]]:
     count("rounds", SideChannel, "all_reduce")
     count("fetches", SideChannel, "fetch")
     count("tallies", Tally, "take")
-    for method in "set", "get", "wait", "add", "check":
+    for method in "set", "get", "wait", "add", "check", "multi_set", "multi_get":
         count("store_calls", dist.Store, method)
     for owner, method in (io, "open"), (builtins, "open"), *((os, e) for e in _ON_PATHS.split()):
         count("file_operations", owner, method, is_shared)
