@@ -61,6 +61,9 @@ class Readers:
         if len(ranks) < 2:
             return list(map(read, ranks))
         count = -(-len(ranks) // READERS)
-        parts = (map(read, ranks[at : at + count]) for at in range(0, len(ranks), count))
-        wait(futures := [self._threads.submit(list[T], each) for each in parts])
+
+        def read_from(at: int) -> list[T]:
+            return list(map(read, ranks[at : at + count]))
+
+        wait(futures := [self._threads.submit(read_from, at) for at in range(0, len(ranks), count)])
         return [found for each in futures for found in each.result()]
