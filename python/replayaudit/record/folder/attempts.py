@@ -6,6 +6,7 @@ import os
 import re
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,6 +29,7 @@ from replayaudit.record.folder.lineages import CHIP_ID_BYTES, attempts_of, split
 from replayaudit.record.upkeep import Upkeep
 
 _UNKNOWN_SERVICE = "?"
+_READERS = 32
 #: The start of 2026. No run begins more than one attempt a second for long, so the seconds since
 #: then are a number that none has reached.
 CLOCK_ATTEMPTS_FROM_S = 1_767_225_600
@@ -191,16 +193,19 @@ class Attempts:
 
         If they cannot be read, any chip may have been there from the start, and passed no sample.
         """
-        launches = []
+
+        def read(first: int, following: int) -> Launch:
+            serials = read_checked(self._launches / f"{first}.chips", if_damaged=b"")
+            sample = read_checked(self._launches / f"{first}.sample", if_damaged=b"")
+            noted = Point.FromString(sample)
+            own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
+            return Launch(first, serials, max(((p.attempt, p.step) for p in own), default=(0, 0)))
+
         try:
             firsts = sorted({1, *self._first_attempts()})
-            for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
-                serials = read_checked(self._launches / f"{first}.chips", if_damaged=b"")
-                sample = read_checked(self._launches / f"{first}.sample", if_damaged=b"")
-                noted = Point.FromString(sample)
-                own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
-                last = max(((p.attempt, p.step) for p in own), default=(0, 0))
-                launches.append(Launch(first, serials, last))
+            with ThreadPoolExecutor(_READERS) as readers:  # A long run has thousands.
+                each = readers.map if len(firsts) > _READERS else map
+                launches = list(each(read, firsts, [*firsts[1:], last_attempt + 1]))
         except OSError as error:
             log.warning("cannot tell when a chip joined, so all steps count as its: %s", error)
             launches = [Launch(1, b"", (0, 0))]

@@ -12,6 +12,7 @@ import re
 import shlex
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, fields, replace
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,8 @@ UNMENDED = "the restart is the framework's own"
 NO_PROOF = "no proof can pass, since the job's backward pass is not deterministic"
 #: The longest chain of logs that is followed, in case damage has made it a loop.
 MAX_LINKS = 100_000
+#: How many logs are read for a sentence of advice, while the stopped job waits.
+MAX_ADVISED = 16
 #: On shared storage, a folder that another host has just made may not show at once.
 _TRIES = 3
 _FILE = r"(?:from-)?(\d+)\.jsonl?"
@@ -261,15 +264,19 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
     since_touch: list[str] = []
     try:
         proved = finished_copies(world.folder.path)
-        for name, step_log in unproved(world.folder.path, newest, 0, proved):
+        for name, step_log in islice(unproved(world.folder.path, newest, 0, proved), MAX_ADVISED):
             since_touch.append(name)
             if not convicted.keys().isdisjoint(step_log.serials):
                 touched, since_touch = touched + since_touch, []
     except (ValueError, OSError) as error:
         return f"It is not known which checkpoints it touched: {error}."
+    has_more = len(touched + since_touch) == MAX_ADVISED
+    if not touched and has_more:
+        return f"It touched none of the last {MAX_ADVISED} checkpoints."
     if not touched:
         return "It touched no checkpoint that is still unproved."
     span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    span += " and perhaps earlier ones" * has_more
     missed = f"It touched {span}, where the alarms may have missed an error"
     if RACY in world.lineage.screening.unseen:
         return f"{missed}. But {NO_PROOF}."
