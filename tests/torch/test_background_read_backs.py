@@ -3,6 +3,7 @@
 import contextlib
 import json
 import threading
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -48,8 +49,10 @@ class Saves(Framework):
         (path := self.loop.folder.with_name(f"a-framework-step-{step}")).mkdir(exist_ok=True)
         return path
 
-    def save(self, step):
-        with self.audit.saving(path := self.path(step)):
+    def save(self, step, is_asynchronous=True):
+        with self.audit.saving(path := self.path(step)) as pending:
+            if is_asynchronous:
+                pending.future = SimpleNamespace(done=lambda: True, result=lambda: None)
             torch.save(self.contents(), path / f"{self.loop.rank}.pt")
         return path
 
@@ -72,6 +75,17 @@ def with_files_of_its_own(loop):
 def test_training_overtakes_a_read_back_which_claims_none_of_the_scripts_files(play):
     seen = True, {"replayaudit checkpoint"}, ["0.pt", "1.pt", "2.pt"]
     assert play(with_files_of_its_own) == ([seen] * 3, good(1))
+
+
+def saves_at_once(loop):
+    """`on_ranks` kills the ranks once they have returned."""
+    (saves := Saves(loop)).step(1)
+    saves.save(1, is_asynchronous=False)
+    return saves.readers
+
+
+def test_a_save_that_has_returned_to_its_script_outlasts_a_kill(play):
+    assert play(saves_at_once) == ([{"MainThread"}] * 3, good(1))
 
 
 def takes_the_manifests_name(loop, is_late):

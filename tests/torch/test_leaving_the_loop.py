@@ -163,6 +163,44 @@ def test_a_turn_that_is_left_halfway_gets_no_checkpoint(tmp_path, last, is_whole
     assert (got.error, got.recommended) == ("", saved)
 
 
+def breaks_and_finishes(me):
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters())
+    for rows in me.steps(model, optimizer, 9):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if NOW["step"] == 3:
+            break
+    me.audit.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the `break` has ended the audit")
+def test_a_loop_that_drops_its_iterator_before_finish_gets_its_last_checkpoint(tmp_path):
+    assert run(tmp_path, breaks_and_finishes, ranks=2).recommended == 3
+
+
+def leaves_before_a_rare_change(me):
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters())
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    steps = me.steps(model, optimizer, 9, extra={"schedule": schedule})
+    for rows in steps:
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if NOW["step"] == 3:
+            break
+        if NOW["step"] % 3 == 0:
+            schedule.step()
+    me.audit.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that turn looks like a whole one")
+def test_a_turn_that_is_left_before_an_epochs_schedule_steps_gets_no_checkpoint(tmp_path):
+    assert run(tmp_path, leaves_before_a_rare_change, ranks=2).recommended == 2
+
+
 KEEPS_ITS_STEPS = """
 import sys, torch
 from replayaudit.torch import Audit

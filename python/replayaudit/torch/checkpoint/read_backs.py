@@ -1,7 +1,8 @@
 """Takes a framework's saves from their writing to their certificates, in order.
 
-A save is read back once every rank has written it. That runs beside training if the framework
-allows it, and does the same either way. The next save waits for it.
+A save is read back once every rank has written it. For an asynchronous one that runs beside
+training, if the framework allows it, and the next save waits for it. Any other is read back before
+it returns, since the script then counts on it.
 """
 
 from collections.abc import Callable
@@ -42,6 +43,8 @@ class ReadBacks:
         self._unread: list[Pending] = []
         #: The attempt and step of the last checkpoint that was read back intact.
         self._intact: tuple[int, int] | None = None
+        #: Whether the settings let training go on during a read-back.
+        self.may_overlap = True
 
     def has(self, path: Path) -> bool:
         """Whether a save there has yet to be dealt with. A rank may ask alone."""
@@ -61,9 +64,10 @@ class ReadBacks:
     def _begin(self, pending: Pending, wait: bool) -> bool:
         """Returns False if a rank is still writing it."""
         world, future = self._world, pending.future
+        overlaps = future and self.may_overlap and self._framework.reads_in_background
         ranks = world.tally.take(
             writing=bool(future and not wait and not future.done()),
-            in_place=wait or not pending.may_be_read_later,
+            in_place=wait or not overlaps,
         )
         if ranks["writing"]:
             return False
