@@ -44,6 +44,8 @@ from replayaudit.torch import Audit, Framework, FrameworkAudit, Plan
 from replayaudit.torch.state.formats import read_distributed
 
 RANKS, WIDTH = 3, 2048
+#: Only so many matrices get gradients, so that a large state fits on one machine.
+TRAINED = 4
 #: `async` and `sync` save with torch.distributed.checkpoint. `own` is `Audit`.
 KINDS = "async", "own", "async audited", "sync", "own in place", "sync audited"
 
@@ -80,7 +82,7 @@ class Job(Framework):
 
     def gradient(self, rows: torch.Tensor) -> None:
         self.began = time.time(), time.thread_time()
-        for weight in self.model:
+        for weight in list(self.model)[:TRAINED]:
             (weight.to_local() @ rows).square().mean().backward()
         time.sleep(self.options.gb / 2)
 
