@@ -53,8 +53,12 @@ class Stopwatch:
             _running = None
         self._ends[1:] = [self._mark()]
         # Such a thread takes one of the cores that the job divides its work among.
-        spent = self._own_threads_s() - self._beside
-        self._spans += [("rest", 0, each / torch.get_num_threads()) for each in spent.values()]
+        for seconds in (self._own_threads_s() - self._beside).values():
+            self.add("rest", seconds / torch.get_num_threads())
+
+    def add(self, part: Part, seconds: float) -> None:
+        if not self._on_gpu:
+            self._spans.append((part, 0, seconds))
 
     def read(self) -> Counter[Part] | None:
         """After `stop`: the seconds of each part, or None while the device has yet to get there."""
@@ -103,6 +107,12 @@ class Stopwatch:
 
 def is_running() -> bool:
     return bool(_running)
+
+
+def was_the_jobs(seconds: float) -> None:
+    """On a CPU, for the job's own work within a native pass that counts for "rest"."""
+    if _running:
+        _running.add("rest", -seconds)
 
 
 def timing(part: Part) -> contextlib.AbstractContextManager[object]:

@@ -4,6 +4,7 @@
 // other. It calls PyTorch's kernel through the dispatcher, by PyTorch's stable C interface.
 #include <stdint.h>
 #include <string.h>
+#include <time.h>
 
 #define BLOCK_BYTES 65536
 #define MOST_ARGUMENTS 32
@@ -15,15 +16,15 @@
 // fused.py mirrors these, and says what the fields are.
 enum { SOUND, IN_DOUBT, FAILED };
 struct argument { uint64_t word; int64_t tensors, is_list; };
-struct tensor { uintptr_t address, spare; int64_t width, type, is_cut, is_written, is_wanted, before, second; };
-struct lane { uintptr_t scratch; int64_t next, end, state; uint64_t read[MOST_TENSORS], left[MOST_TENSORS]; };
+struct tensor { uintptr_t address, spare, known; int64_t width, type, is_cut, is_written, is_wanted, before, second; };
+struct lane { uintptr_t scratch; int64_t next, end, state; uint64_t read[MOST_TENSORS], left[MOST_TENSORS]; int64_t job_ns; };
 struct job {
     uintptr_t torch, hash;
     const char *name, *overload;
     struct argument *arguments;
     struct tensor *tensors;
     struct lane *lanes;
-    int64_t argument_count, tensor_count, lane_count, piece;
+    int64_t argument_count, tensor_count, lane_count, piece, is_timed;
 };
 
 // `scan_piece` of fingerprint.c.
@@ -37,6 +38,12 @@ struct torch {
     void (*parallel)(void (*)(void *), void *, unsigned, unsigned);
     int (*thread_number)(void), (*thread_count)(void);
 };
+
+static int64_t now_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+    return now.tv_sec * 1000000000ll + now.tv_nsec;
+}
 
 // A piece's place in the tensor, and in the two copies of it that a lane makes.
 static char *own(struct tensor *t, int64_t first) { return (char *)t->address + first * t->width * t->is_cut; }
@@ -76,6 +83,8 @@ static uint64_t hash_both(struct job *job, struct tensor *t, int64_t first, int6
     const char *piece = own(t, first);
     uint64_t size = length * t->width, block = first * t->width / BLOCK_BYTES;
     uint64_t found = hash(piece, size, block, 0, goes_on ? piece + size : piece);
+    if (other == piece && t->known && found == ((uint64_t *)t->known)[first / job->piece])
+        return found; // The last call left just that, so no second hash need confirm it.
     *doubt |= found != hash(other, size, block, other == piece, goes_on ? piece + size + size / 2 : other);
     return found;
 }
@@ -93,7 +102,10 @@ static int64_t run_piece(struct job *job, struct lane *lane, int64_t first, int6
         if (t->is_wanted)
             read[i] = hash_both(job, t, first, length, own(t, first), 0, &doubt);
     }
-    if (run_once(job, lane, first, length, 0) || run_once(job, lane, first, length, 1))
+    int64_t began_ns = job->is_timed ? now_ns() : 0;
+    int32_t failed = run_once(job, lane, first, length, 0);
+    lane->job_ns += job->is_timed ? now_ns() - began_ns : 0;
+    if (failed || run_once(job, lane, first, length, 1))
         return FAILED;
     for (int64_t i = 0; i < job->tensor_count; i++) {
         struct tensor *t = job->tensors + i;
@@ -102,8 +114,11 @@ static int64_t run_piece(struct job *job, struct lane *lane, int64_t first, int6
         else if (t->is_wanted) // It comes now, or a change just before both runs would go unseen.
             read[i] = hash_both(job, t, first, length, own(t, first), goes_on, &doubt);
     }
-    for (int64_t i = 0; i < job->tensor_count && !doubt; i++)
+    for (int64_t i = 0; i < job->tensor_count && !doubt; i++) {
         lane->read[i] += read[i], lane->left[i] += left[i];
+        if (job->tensors[i].known)
+            ((uint64_t *)job->tensors[i].known)[first / job->piece] = left[i];
+    }
     return doubt ? IN_DOUBT : SOUND;
 }
 

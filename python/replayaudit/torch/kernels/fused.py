@@ -8,6 +8,7 @@ just once, as in the unaudited job. See journal/the-update-in-each-threads-cache
 import ctypes
 import functools
 import struct
+import weakref
 from collections.abc import Container, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,7 +17,7 @@ import cffi
 import torch
 from torch import Tensor
 
-from replayaudit.torch import internals
+from replayaudit.torch import clocks, internals
 from replayaudit.torch.kernels import memory
 from replayaudit.torch.kernels.fingerprint import BLOCK_BYTES, SCAN_PIECE, address_of
 
@@ -37,24 +38,30 @@ _ffi.cdef("""
     // It is `word`, unless it is one of the job's tensors, or a list of so many of them.
     struct argument { uint64_t word; int64_t tensors, is_list; };
     // One that is not cut is a single number. `before` and `second` are places in a lane's scratch.
+    // `known` has the fingerprint of each piece, as an earlier call may have left it.
     struct tensor {
-        uintptr_t address, spare;
+        uintptr_t address, spare, known;
         int64_t width, type, is_cut, is_written, is_wanted, before, second;
     };
     // One thread's elements, and each tensor's fingerprint before and after the call.
-    struct lane { uintptr_t scratch; int64_t next, end, state; uint64_t read[8], left[8]; };
+    // If it `is_timed`, also how long the first runs took.
+    struct lane {
+        uintptr_t scratch; int64_t next, end, state; uint64_t read[8], left[8]; int64_t job_ns;
+    };
     struct job {
         uintptr_t torch, hash;
         const char *name, *overload;
         struct argument *arguments;
         struct tensor *tensors;
         struct lane *lanes;
-        int64_t argument_count, tensor_count, lane_count, piece;
+        int64_t argument_count, tensor_count, lane_count, piece, is_timed;
     };
     void run(struct job *);
     int treat_denormals_alike(uintptr_t, unsigned);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfused.so")))
+
+_known = weakref.WeakKeyDictionary[torch.UntypedStorage, dict[object, Any]]()
 
 
 class Piece(NamedTuple):
@@ -118,6 +125,7 @@ class Pass:
         cut = [each for each in self._tensors if each.dim()]
         count, self._piece = cut[0].numel(), BLOCK_BYTES // min(each.itemsize for each in cut)
         rows, self._places, size_bytes = list[Any](), dict[int, tuple[int, int]](), 0
+        pieces, threads = -(-count // self._piece), torch.get_num_threads()
         for each in self._tensors:
             key, address = id(each), address_of(each)
             if key in written:  # Its copies are aligned as it is, so that kernels treat them alike.
@@ -125,10 +133,10 @@ class Pass:
                 start += address % _ALIGNMENT_BYTES
                 self._places[key] = start, start + room_bytes
                 size_bytes += 2 * room_bytes
-            row = address, address_of(spares[key]) if key in spares else 0, each.itemsize
+            known = _known_pieces(each, pieces) if key in written else 0
+            row = address, address_of(spares[key]) if key in spares else 0, known, each.itemsize
             roles = bool(each.dim()), key in written, key in wanted
             rows.append((*row, _TYPES[each.dtype], *roles, *self._places.get(key, ())))
-        pieces, threads = -(-count // self._piece), torch.get_num_threads()
         ends = [min(count, self._piece * (pieces * i // threads)) for i in range(threads + 1)]
         self._scratch = memory.buffer("pieces", (threads, size_bytes // 4))
         lanes = [
@@ -141,7 +149,7 @@ class Pass:
             _ffi.new("struct tensor[]", rows),
             _ffi.new("struct lane[]", lanes),
         ]
-        counts = len(arguments), len(rows), threads, self._piece
+        counts = len(arguments), len(rows), threads, self._piece, clocks.is_running()
         functions = ctypes.addressof(_torch()), SCAN_PIECE
         self._job = _ffi.new("struct job *", (*functions, *self._parts, *counts))
 
@@ -154,6 +162,7 @@ class Pass:
                 if lane.state != _SOUND:
                     yield self._last_piece_of(at, lane)
                     lane.state = _SOUND
+        clocks.was_the_jobs(max(each.job_ns for each in lanes) / 1e9)
 
     def fingerprints(self) -> dict[int, tuple[int, int]]:
         """By a tensor's `id`: what all other pieces add to its fingerprint, before and after."""
@@ -175,6 +184,14 @@ class Pass:
                 if key in self._spares:
                     seconds[key] = self._spares[key].view(-1)[elements]
         return Piece(elements, befores, seconds, lane.state == _FAILED)
+
+
+def _known_pieces(tensor: Tensor, pieces: int) -> int:
+    """The address of a table that lives as long as the tensor's memory."""
+    tables = _known.setdefault(tensor.untyped_storage(), {})
+    if (key := (tensor.storage_offset(), pieces)) not in tables:
+        tables[key] = _ffi.new("uint64_t[]", pieces)
+    return int(_ffi.cast("uintptr_t", tables[key]))
 
 
 def _tensors_of(arguments: list[Any]) -> list[Tensor]:
