@@ -87,12 +87,11 @@ def threads_compute_alike() -> bool:
 
 def arguments_of(func: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Any] | None:
     """All of a call's, in the order of its schema. None if fused.c cannot make that call."""
-    if not (str(func).startswith("aten._fused_") and _torch()) or internals.mode_count():
+    if not ((formals := _formals_of(func)) and _torch()) or internals.mode_count():
         return None  # Other threads would get past a dispatch mode.
-    values, formals = list[Any](), internals.schema_of(func).arguments
-    for at, formal in enumerate(formals):
-        value = args[at] if at < len(args) else kwargs.get(formal.name, formal.default_value)
-        kind = str(formal.type)
+    values = list[Any]()
+    for at, (name, kind, default) in enumerate(formals):
+        value = args[at] if at < len(args) else kwargs.get(name, default)
         if kind == "float":
             values.append(struct.unpack("Q", struct.pack("d", value))[0])
         elif kind == "bool" or (value is None and kind == "Optional[Tensor]"):
@@ -184,6 +183,13 @@ class Pass:
                 if key in self._spares:
                     seconds[key] = self._spares[key].view(-1)[elements]
         return Piece(elements, befores, seconds, lane.state == _FAILED)
+
+
+@functools.cache
+def _formals_of(func: Any) -> list[tuple[str, str, Any]]:
+    """Each argument's name, type and default, or nothing unless it is a fused optimizer's."""
+    formals = internals.schema_of(func).arguments if str(func).startswith("aten._fused_") else ()
+    return [(each.name, str(each.type), each.default_value) for each in formals]
 
 
 def _known_pieces(tensor: Tensor, pieces: int) -> int:
