@@ -163,6 +163,27 @@ def test_a_turn_that_is_left_halfway_gets_no_checkpoint(tmp_path, last, is_whole
     assert (got.error, got.recommended) == ("", saved)
 
 
+def leaves_before_a_clamp(me, is_whole):
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    steps = me.steps(model, optimizer, 9, replay_share=1e-6)
+    for rows in steps:
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if NOW["step"] < 5 or is_whole:
+            model.module[0].bias.data.clamp_(-0.05, 0.05)
+        if NOW["step"] == 5:
+            break
+    me.audit.finish()
+
+
+@pytest.mark.parametrize(("is_whole", "saved"), [(True, 5), (False, 4)])
+def test_a_turn_that_is_left_before_it_writes_weights_gets_no_checkpoint(tmp_path, is_whole, saved):
+    got = run(tmp_path, leaves_before_a_clamp, is_whole, ranks=2)
+    assert (got.error, got.recommended) == ("", saved)
+
+
 def breaks_and_finishes(me):
     model = DDP(mlp())
     optimizer = torch.optim.SGD(model.parameters())

@@ -8,6 +8,9 @@ in a whole one.
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+from torch import Tensor
+
+from replayaudit.torch import internals
 from replayaudit.torch.state.objects import whole_fingerprint
 
 #: It learns from so many first turns, and then from one in so many. A GPU is waited for in those.
@@ -23,20 +26,43 @@ class Turns:
         #: What has changed in every turn that it has learned from. None before the first.
         self._changing: set[str] | None = None
         self._began: dict[str, int] = {}
+        #: Whether the script has written weights after the optimizer's step, as by a clamp: in each
+        #: turn that it has learned from, and in one that it has left.
+        self._writes: bool | None = None
+        self._has_written = False
 
     def begin(self, small_state: Mapping[str, Any]) -> None:
         """Call it as each turn begins."""
-        learns = self._count < FIRST_TURNS or self._count % ONE_IN == 0
+        learns = _is_learned_from(self._count)
         now = _fingerprints(small_state, self._changing) if learns or self._began else {}
         if self._began:
             self._changing = {name for name, each in now.items() if self._began.get(name) != each}
         self._began, self._count = now if learns else {}, self._count + 1
 
+    def end(self, weights: Iterable[Tensor], was_left: bool) -> None:
+        """Call it as a turn ends whose update was not sampled, before the audit holds them again.
+
+        A write clears the flag that the optimizer's step has left on each. See screen/held.py.
+        """
+        if was_left or _is_learned_from(self._count - 1):
+            parts = (each for each in internals.locals_of(weights) if each.numel())
+            has_written = not all(map(internals.is_copy_on_write, parts))
+            if was_left:
+                self._has_written = has_written
+            else:
+                self._writes = has_written and self._writes is not False
+
     def unchanged(self, began: Mapping[str, Any], now: Mapping[str, Any]) -> str:
         """Names something that a whole turn would have changed, or gives ""."""
+        if self._writes and not self._has_written:
+            return "the model, after the optimizer's step,"
         names = _parts(began).keys() - {_SETTINGS} if self._changing is None else self._changing
         alike = _fingerprints(began, names).items() & _fingerprints(now, names).items()
         return min((name for name, each in alike if each), default="")
+
+
+def _is_learned_from(turn: int) -> bool:
+    return turn < FIRST_TURNS or turn % ONE_IN == 0
 
 
 def _parts(small_state: Mapping[str, Any]) -> dict[str, Any]:
