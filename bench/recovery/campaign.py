@@ -1,9 +1,9 @@
 """Does a supervised Llama end on the fault-free weights, with no person's help?
 
 In each case one chip flips a drawn bit in a drawn operator, and a few steps later gets its matrix
-products wrong, which names it. Cases are drawn until enough have had an error that no check saw.
-Half have default settings, and half force the replay log on, as a job this small would have none.
-Some of those have no earlier error, and must redo no step. Exits with 1 if any case ends otherwise.
+products wrong, which names it. Cases are drawn until enough with default settings have had an error
+that no check saw. One in five forces the replay log on, as a job this small would have none.
+Half of those have no earlier error, and must redo no step. Exits with 1 if any case ends otherwise.
 """
 
 import argparse
@@ -37,7 +37,7 @@ Case = dict[str, Any]
 def draw(job: str, seed: int) -> Case:
     draws = random.Random(f"{job} {seed}")
     first_error = draws.randint(3, STEPS - 2)
-    case = {"job": job, "seed": seed, "log": seed % 2 == 1, "spares": draws.randint(1, 3)}
+    case = {"job": job, "seed": seed, "log": seed % 10 in (1, 3), "spares": draws.randint(1, 3)}
     case["breaks"] = draws.randint(first_error + 1, STEPS - 1)
     # Otherwise only the model's own operators, since an error in an update is nearly always seen.
     case["anywhere"] = draws.random() < 0.15
@@ -145,7 +145,8 @@ def main() -> int:
 
     def lane(job: str, seeds: Iterator[int]) -> None:
         for seed in seeds:
-            if sum(each["unseen"] for each in outcomes if each["job"] == job) >= options.faults:
+            by_default = (each for each in outcomes if each["job"] == job and not each["log"])
+            if sum(each["unseen"] for each in by_default) >= options.faults:
                 return
             folder = root / f"{job}-{seed}"
             outcomes.append(outcome := play(draw(job, seed), folder, service.address, right[job]))
