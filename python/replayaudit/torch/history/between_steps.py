@@ -142,9 +142,11 @@ class BetweenSteps:
         groups: list[tuple[Iterable[Tensor], Callable[[_Origin], bool]]] = [
             (rates, lambda _: True),
             (state.extra_tensors(), lambda each: each.is_shared or (each.is_late and is_sharded)),
-            (state.tensors().values(), lambda each: each.is_shared),
         ]
         marked = {id(each): each for each in origins}
+        parts = internals.locals_of(state.tensors().values())
+        if not marked.keys().isdisjoint(map(id, map(Tensor.untyped_storage, parts))):
+            groups.append((parts, lambda each: each.is_shared))
         for tensors, counts in groups:
             for each in _storages(internals.locals_of(tensors)):
                 if marked.pop(id(each), None) is not None:
@@ -153,6 +155,9 @@ class BetweenSteps:
                         self._doubt(f"weights, a rate or other state that come from {_UNREPLAYED}")
 
     def _follow(self, call: Call, run: Callable[[], Any]) -> Any:
+        is_read = call.operator.func is internals.item and call.args[0].layout is torch.strided
+        if is_read and call.args[0].untyped_storage() not in self._origins:
+            return run()  # An optimizer may read each weight's count of steps.
         if len(internals.compiled_modules()) != self._graphs:
             self._graphs = len(internals.compiled_modules())
             KERNELS.wrap_new_graphs()
