@@ -20,11 +20,26 @@ The old guard against late writes to a shard missed one before an unlogged step,
 
 A wrong guess: the mode first lay at the bottom of the stack, where a script cannot remove it. The campaign's faulty chip is a mode itself, and would have flipped its bits after the fingerprint.
 
+## What a review found
+
+An independent model got nine wrong clearances from the first version.
+
+| the value's way | rule |
+|---|---|
+| Summed over ranks, and then into the gradients, as a count of tokens is | The update may read no unreplayed value that ranks have shared |
+| Out of a function with `@torch.autocast`, which passed for the loss scaler | Only the scaler's file counts as the update |
+| By a pickle or DLPack, or as the length of `nonzero` | These are reads, and the function that makes them must be on the list |
+| Through a file | A saved tensor steers if the source loads anything |
+| Into `self.weights` of a sampler | An attribute steers if a base class, or another file of the script, names it |
+| By an exception that a `try` catches | The value decides that whole `try` |
+| To `GreedyLR`, or within a trainer that pip has installed | It counts as a plateau scheduler, and any package that starts the audit as the script |
+
 ## What it costs
 
+- The follower took 1.4 ms of a step with 8 weights, and 5.8 ms with 300 (10.3 before an optimizer's reads were passed over). It added about 25 µs to each operator of an evaluation. That is one thread's processor time, in one run each on a busy machine.
 - Early stopping by an evaluation now keeps the doubt.
 - Steps that 0.4.0.dev8 logged can still be found wrong, but are no longer cleared.
 
 ## What is still not seen
 
-Work before the audit starts or on another thread, a kernel that bypasses the dispatcher, the first run of a compiled graph up to its first product, and a value that passes through a file. If a framework reads the value, only the files of the script that are on the stack are searched, for `metrics`, `logs` and three more names.
+Work before the audit starts or on another thread, a kernel that bypasses the dispatcher, and the first run of a compiled graph up to its first product. If a framework reads the value, only the files of the script that are on the stack are searched, for `metrics`, `logs` and three more names.

@@ -8,7 +8,7 @@ import pytest
 from tests.frameworks.test_megatron import Megatron
 from tests.frameworks.test_titan import Titan
 from tests.frameworks.test_trainer_fsdp import use_fsdp
-from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.torch.logged_jobs import look_back_on
 
 LOGGED = {"REPLAYAUDIT_REPLAY_LOG": "1", "REPLAYAUDIT_REPLAY_SHARE": "0"}
@@ -82,3 +82,19 @@ def test_a_replayer_matches_the_short_last_step_of_an_epoch(tmp_path, service):
     assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
     assert found == dict.fromkeys(range(1, 13), "matches")
+
+
+@pytest.mark.parametrize("schedule", ["linear", "greedy"])
+def test_an_evaluation_of_trainer_keeps_the_doubt_only_if_its_rate_goes_by_it(
+    tmp_path, service, schedule
+):
+    evaluates = "eval_strategy='steps', eval_steps=6, metric_for_best_model='loss',"
+    edits = {
+        "save_steps=3,": f"save_steps=6, {evaluates} lr_scheduler_type='{schedule}',",
+        "=texts)": "=texts, eval_dataset=texts[:6])",
+        "trainer.train()": "metrics = trainer.train().metrics; metrics['rows'] = len(texts)",
+    }
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 8)
+    assert (found[5], found[6] == "matches") == ("matches", schedule == "linear")

@@ -6,7 +6,9 @@ import math
 import runpy
 import sys
 import threading
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -97,15 +99,26 @@ def goes_by_a_model(me, _):
         model(rows).square().mean().backward()
 
     @torch.no_grad()
+    @torch.autocast("cpu", enabled=False)
     def encoded(rows):
         return encoder(rows).tanh()
 
-    for step, rows in enumerate(me.steps(model, optimizer, 20, **LOGGED), 1):
+    for step, rows in enumerate(me.steps(model, optimizer, 30, **LOGGED), 1):
         if step == 2:
             rows = torch.cat([rows, encoded(rows)])
         if step == 5:
             rows = rows[encoded(rows).sum(1).numpy().argsort()[:4]]
+        if step == 23:
+            dist.all_gather_object(parts := [None] * me.size, encoded(rows))
+            rows = torch.cat(parts)
+        if step == 25:
+            rows = rows[: len(encoded(rows).nonzero()) // 64]
+        if step == 27:
+            rows = torch.tensor(np.from_dlpack(encoded(rows)))
         me.gradient(gradient, rows)
+        if step == 29:
+            dist.all_reduce(count := encoded(rows).abs().sum())
+            model.module.bias.grad /= count
         optimizer.step()
         optimizer.zero_grad()
         if step == 8 and encoded(rows).mean() > 9:
@@ -125,8 +138,8 @@ def goes_by_a_model(me, _):
 
 
 def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path):
-    found = looked_back(tmp_path, goes_by_a_model, stretches=[(1, 0, 20)])
-    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 20]
+    found = looked_back(tmp_path, goes_by_a_model, stretches=[(1, 0, 30)])
+    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 20, 21, 23, 25, 27, 29, 30]
 
 
 def makes_micro_batches(me, faults):
@@ -188,35 +201,40 @@ def test_a_wrong_change_of_a_shard_after_the_last_step_keeps_its_doubt(tmp_path,
 
 
 REPORTS = [
-    "print(f'{read():.3f}')",
-    "x = read(); history = []; history.append(x); wandb.log({'mean': sum(history) / len(history)})",
-    "scores = {}\nfor name in 'ab': scores[name] = read()\nwriter.add_scalar('a', scores['a'], 1)",
-    "def score(): return math.exp(read())\nlogger.info('%s', score())",
-    "if (x := read()) < best:\n    best = x\n    torch.save(model.state_dict(), 'best')",
-    "def show(x, rows): print(x); train(rows)\nshow(read(), rows)",
-    "def score():\n    loss = read()\n    print(loss)\ndef step(loss): loss.backward()\nscore()",
-    "assert read() < 9",
+    "print(f'{v.item():.3f}')",
+    "x = v.item(); past = []; past.append(x); wandb.log({'mean': sum(past) / len(past)})",
+    "got = {}\nfor name in 'ab': got[name] = v.item()\nwriter.add_scalar('a', got['a'], 1)",
+    "def score(): return math.exp(v.item())\nlogger.info('%s', score())",
+    "if (x := v.item()) < best:\n    best = x\n    torch.save(model.state_dict(), 'best')",
+    "def show(x, rows): print(x); train(rows)\nshow(v.item(), rows)",
+    "def score():\n    loss = v.item()\n    print(loss)\ndef step(loss): loss.backward()\nscore()",
+    "assert v.item() < 9",
 ]
 STEERS = [
-    "group['lr'] = read()",
-    "x = read()\nfor group in optimizer.param_groups: group['lr'] *= x",
-    "scheduler.step(read())",
-    "sampler.weights = [read()]",
-    "if read() > best: scheduler.step()",
-    "for rows in data:\n    if read() > best: continue\n    train(rows)",
-    "def score(): return math.exp(read())\nrows = data[int(score())]\ntrain(rows)",
-    "def gradient(loss): (loss * scale).backward()\nscale = read()",
-    "weights = [1]; sampler = Sampler(weights); weights[0] = read()",
-    "factor = read(); LambdaLR(optimizer, lambda step: factor)",
-    "def cut(): group['lr'] /= 2\nif read() > best: cut()",
-    "def check():\n    if read() < best: return\n    scheduler.step()\ncheck()",
+    "group['lr'] = v.item()",
+    "x = v.item()\nfor group in optimizer.param_groups: group['lr'] *= x",
+    "scheduler.step(v.item())",
+    "sampler.weights = [v.item()]",
+    "if v.item() > best: scheduler.step()",
+    "for rows in data:\n    if v.item() > best: continue\n    train(rows)",
+    "def score(): return math.exp(v.item())\nrows = data[int(score())]\ntrain(rows)",
+    "def gradient(loss): (loss * scale).backward()\nscale = v.item()",
+    "weights = [1]; sampler = Sampler(weights); weights[0] = v.item()",
+    "factor = v.item(); LambdaLR(optimizer, lambda step: factor)",
+    "def cut(): group['lr'] /= 2\nif v.item() > best: cut()",
+    "def check():\n    if v.item() < best: return\n    scheduler.step()\ncheck()",
     "class Net:\n    def forward(self, x): return x * self.gain\n"
-    "    def tune(self): self.gain = read()\nNet().tune()",
-    "torch.manual_seed(read())",
+    "    def tune(self): self.gain = v.item()\nNet().tune()",
+    "try:\n    if v.item() > best: raise ValueError\nexcept ValueError: scheduler.step()",
+    "def check(): assert v.item()\ntry: check()\nexcept AssertionError: scheduler.step()",
+    "torch.save(v.item(), 'cache'); train(torch.load('cache'))",
+    "from torch.utils.data import WeightedRandomSampler as Base\n"
+    "class Own(Base):\n    def refresh(self): self.weights = v.item()\nOwn([1], 1).refresh()",
+    "torch.manual_seed(v.item())",
 ]
 
 
-class ReadError(Exception):
+class ReadError(BaseException):
     pass
 
 
@@ -226,7 +244,7 @@ def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
         frames, frame = [], sys._getframe(1)
         while frame.f_code.co_filename == str(path):
             frames, frame = [*frames, frame], frame.f_back
-        raise ReadError(feedback.first_use(frames))
+        raise ReadError(feedback.first_use(frames, feedback.Callers(), is_bulk="load" in script))
 
     class Anything(list):
         def __getattr__(self, _):
@@ -234,7 +252,7 @@ def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
 
     (path := tmp_path / "script.py").write_text(script)
     names = dict.fromkeys(("scheduler", "torch", "math", "logger"), Anything())
-    names |= {"read": read, "data": [0], "Sampler": list}
+    names |= {"v": SimpleNamespace(item=read), "data": [0], "Sampler": list}
     with pytest.raises(ReadError) as raised:
         runpy.run_path(str(path), names)
     assert str(raised.value).startswith("script.py:") == (script in STEERS)

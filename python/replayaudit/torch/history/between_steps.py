@@ -49,9 +49,12 @@ _COPIES = re.compile(
     r"|(new_)?(zeros|ones|full)(_like)?|lift_fresh_copy|constant_pad_nd|repeat)_?\."
 )
 _TORCH, _AUDIT = f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/"
-_ON_THE_WAY = _TORCH, __file__, f"{_AUDIT}capture/", f"{_AUDIT}internals/"
+_WRAPPERS = "capture/", "internals/", "checkpoint/bare_files.py"
+_ON_THE_WAY = _TORCH, __file__, *(_AUDIT + each for each in _WRAPPERS)
 #: What runs beneath these is part of the update.
-_UPDATING = re.compile(r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/)|/core/optimizer/")
+_UPDATING = re.compile(
+    r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/grad_scaler)|/core/optimizer/"
+)
 _UNREPLAYED = "work between steps that is too large to replay"
 
 
@@ -105,6 +108,9 @@ class BetweenSteps:
         self._state, self._overrides, self._thread = state, overrides, 0
         self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
         self._work, self._graphs = Work(), 0
+        #: Whether values that are not replayed have ever gone to other ranks.
+        self._has_shared = False
+        self._callers = feedback.Callers.of(list(_frames()))
 
     def start(self) -> None:
         self._thread, self._overrides.on_product = threading.get_ident(), self._note_product
@@ -182,7 +188,11 @@ class BetweenSteps:
         """What its outputs will come from, and its copy if that is kept."""
         operator = call.operator
         is_read = operator.func is internals.item
-        if operator.allocates or not (is_read or _is_the_scripts_work()):
+        if operator.allocates:
+            return _Origin(), None
+        if not is_read and (asker := _asker()) != "script":
+            if asker == "update" and self._has_shared:
+                self._note_update(call)
             return _Origin(), None
         tensors = call.tensors()
         origin = self._origin_of(tensors)
@@ -195,6 +205,12 @@ class BetweenSteps:
             return origin._replace(calls=origin.calls | {kept}), kept
         return origin if is_copy else _Origin(is_unreplayed=True, is_shared=origin.is_shared), None
 
+    def _note_update(self, call: Call) -> None:
+        """No other rank's update can vouch for a value that this one has given it."""
+        origins = filter(None, map(self._origins.get, _storages(call.tensors())))
+        if any(each.is_shared and each.is_unreplayed for each in origins):
+            self._doubt(f"a gradient or a factor that comes from {_UNREPLAYED}")
+
     def _after(self, call: Call, result: Any, origin: _Origin, kept: KeptCall | None) -> None:
         outputs = [*call.written(), *tensors_in(result)]
         if kept:
@@ -204,9 +220,10 @@ class BetweenSteps:
         if "c10d" in call.operator.name:
             is_logged = self._log(origin, self._work)
             self._work.has_shared |= not is_logged
+            self._has_shared |= not is_logged
             origin = _Origin(is_unreplayed=not is_logged, is_shared=True)
             outputs += call.tensors()
-        elif isinstance(result, int | float | complex):
+        elif isinstance(result, int | float | complex) or _shape_shows_values(call):
             self._read(origin)
         origin = origin._replace(is_late=FOLLOWING.is_alone)
         for each in _storages(outputs):
@@ -214,18 +231,18 @@ class BetweenSteps:
 
     def _note_read(self, tensor: Tensor) -> None:
         if FOLLOWING.follower and any(origin := self._origin_of([local(tensor)])):
-            self._read(origin)
+            self._read(origin, is_bulk=tensor.numel() > 1)
 
-    def _read(self, origin: _Origin) -> None:
+    def _read(self, origin: _Origin, is_bulk: bool = False) -> None:
         """Python gets a value."""
-        if _is_the_scripts_work() and not self._log(origin, self._work):
+        if _asker() == "script" and not self._log(origin, self._work):
             self._work.has_read = True
-            if use := feedback.first_use(_frames()):
+            if use := feedback.first_use(list(_frames()), self._callers, is_bulk):
                 self._doubt(f"a value from {_UNREPLAYED}, which the script uses at {use}")
 
     def _note_product(self) -> None:
         is_unseen = threading.get_ident() != self._thread and not internals.in_backward()
-        if is_unseen and _is_the_scripts_work():
+        if is_unseen and _asker() == "script":
             self._doubt("a product that another thread of the script has computed")
 
     def _origin_of(self, tensors: Iterable[Tensor]) -> _Origin:
@@ -278,6 +295,13 @@ def _kept(call: Call, origin: _Origin, share: int) -> KeptCall | None:
     return KeptCall(plain.copy(), size_bytes)
 
 
+def _shape_shows_values(call: Call) -> bool:
+    if not call.operator.func or torch.Tag.dynamic_output_shape not in call.operator.func.tags:
+        return False
+    is_index = call.operator.name == "aten.index.Tensor"
+    return not is_index or any(each.dtype is torch.bool for each in call.tensors()[1:])
+
+
 def _generator_of(call: Call) -> torch.Generator:
     return call.kwargs.get("generator") or generator_for(call)
 
@@ -303,15 +327,15 @@ def _frames() -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-def _is_the_scripts_work() -> bool:
-    """Or its framework's. It is not if the audit or the update has asked for the operator."""
+def _asker() -> str:
+    """Who wants the operator: the "update", the "audit", or the "script" and its framework."""
     frame: Any = sys._getframe()
     caller = ""
     while frame := frame.f_back:
         if (kind := _kind_of_file(frame.f_code.co_filename)) == "update":
-            return False
+            return kind
         caller = caller or kind
-    return caller != "audit"
+    return caller or "script"
 
 
 @functools.lru_cache(1 << 14)
@@ -325,7 +349,7 @@ def _kind_of_file(path: str) -> str:
 
 @functools.cache
 def _readers() -> list[Callable[[Tensor], None]]:
-    """These are told of `tolist` and `numpy`, which give Python values without any operator."""
+    """These are told of the methods that give Python values without any operator."""
     readers: list[Callable[[Tensor], None]] = []
 
     def telling(method: Any) -> Any:
@@ -338,6 +362,6 @@ def _readers() -> list[Callable[[Tensor], None]]:
 
         return read
 
-    for name in "tolist", "numpy":
+    for name in "tolist", "numpy", "__dlpack__", "__reduce_ex__":
         setattr(Tensor, name, telling(getattr(Tensor, name)))
     return readers

@@ -9,13 +9,15 @@ in arithmetic, a message or a file. Any other use may steer training.
 import ast
 import functools
 import itertools
+import os
 import re
+import sys
 import tokenize
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from torch import Tensor
@@ -39,9 +41,19 @@ _METHODS = {
     for name in dir(kind)
     if not name.endswith("_") and name != "backward"
 }
+_PLAIN_METHODS = {
+    *("item", "items", "keys", "values", "get", "mean", "sum", "tolist", "numpy", "cpu", "detach"),
+    *("nonzero", "unique", "masked_select", "bincount", "equal", "allclose"),
+}
 _MAKERS = re.compile(r"(.*\.)?(dict|list|set|deque|defaultdict|Counter|zeros|empty|ones|tensor)")
-#: The names under which a framework hands the script what it has read.
-_FRAMEWORKS = "metrics", "logs", "log_history", "callback_metrics", "logged_metrics"
+#: The parameters and attributes by which a framework hands the script what it has read.
+_GIVEN_SCORES = "metrics", "logs"
+_KEPT_SCORES = "log_history", "callback_metrics", "logged_metrics"
+_KNOWN_PACKAGES = sys.stdlib_module_names | {
+    *("replayaudit", "torch", "transformers", "accelerate", "torchtitan", "megatron"),
+    *("lightning", "pytorch_lightning", "__main__"),
+}
+_SAVING, _LOADING = re.compile(r"(.*\.)?(save|dump|write|tofile)\w*"), re.compile(r"load|read")
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _LITERALS = ast.List, ast.Dict, ast.Set, ast.ListComp, ast.DictComp, ast.SetComp, ast.BinOp
 
@@ -53,27 +65,71 @@ class _SteersError(Exception):
     """Its argument is the place."""
 
 
-def first_use(frames: Iterable[FrameType]) -> str:
-    """Given the callers as a value is read: a place where it may steer training, or ""."""
-    stack = [(is_the_scripts(each.f_globals.get("__name__")), each) for each in frames]
-    own = [frame for is_own, frame in stack if is_own]
-    codes = tuple(each.f_code for each in own)
-    return _first_use(codes, own[0].f_lasti, not stack[0][0]) if own else ""
+class Callers(NamedTuple):
+    """What has started the audit."""
+
+    #: Those that no adapter knows count as the script, which may be installed.
+    packages: frozenset[str] = frozenset()
+    #: The calls that were under way, such as `trainer.train()`.
+    calls: frozenset[tuple[CodeType, int]] = frozenset()
+
+    @classmethod
+    def of(cls, stack: list[FrameType]) -> "Callers":
+        packages = {str(each.f_globals.get("__name__")).partition(".")[0] for each in stack}
+        calls = frozenset((each.f_code, each.f_lasti) for each in stack)
+        return cls(frozenset(packages - _KNOWN_PACKAGES), calls)
+
+
+def first_use(stack: list[FrameType], callers: Callers, is_bulk: bool) -> str:
+    """Given the stack as a value is read: a place where it may steer training, or ""."""
+    installed = callers.packages
+    modules = [str(each.f_globals.get("__name__")) for each in stack]
+    is_own = [is_the_scripts(each) or each.partition(".")[0] in installed for each in modules]
+    if not (own := list(itertools.compress(stack, is_own))):
+        return ""
+    codes, names = tuple(each.f_code for each in own), itertools.compress(modules, is_own)
+    return _first_use(codes, own[0].f_lasti, frozenset(names), callers, not is_own[0], is_bulk)
 
 
 @functools.lru_cache(1024)
-def _first_use(codes: tuple[CodeType, ...], offset: int, by_a_library: bool) -> str:
-    path = codes[0].co_filename
+def _first_use(
+    codes: tuple[CodeType, ...],
+    offset: int,
+    modules: frozenset[str],
+    callers: Callers,
+    by_a_library: bool,
+    is_bulk: bool,
+) -> str:
+    path, paths = codes[0].co_filename, frozenset(each.co_filename for each in codes)
     line, last, column, end = next(itertools.islice(codes[0].co_positions(), offset // 2, None))
     try:
-        source = _source_of(frozenset(each.co_filename for each in codes))
-        flow = _Flow(source, {each.co_name for each in codes})
-        flow.begin(source.at[path, line, last, column, end], by_a_library)
+        source, others = _source_of(paths), _other_readers(modules, callers.packages) - paths
+        flow = _Flow(source, {each.co_name for each in codes}, others, is_bulk and not by_a_library)
+        returns_too_late = by_a_library and (codes[0], offset) in callers.calls
+        nodes = [] if returns_too_late else source.at[path, line, last, column, end]
+        flow.begin(nodes, by_a_library)
     except _SteersError as place:
         return str(place)
     except (OSError, ValueError, SyntaxError, LookupError, RecursionError):
         return f"{Path(path).name}:{line}, whose source cannot be followed"
     return ""
+
+
+def _other_readers(modules: frozenset[str], installed: frozenset[str]) -> set[str]:
+    """The script's files, and those of the classes that the ones in `modules` derive from."""
+    loaded = sys.modules.copy()
+    members = (each for name in modules & loaded.keys() for each in vars(loaded[name]).values())
+    own = [each for each in members if isinstance(each, type) and each.__module__ in modules]
+    names = {base.__module__ for each in own for base in each.__mro__}
+    names |= {each for each in loaded if each.partition(".")[0] in installed}
+    paths = {name: getattr(each, "__dict__", {}).get("__file__") for name, each in loaded.items()}
+    found = (path for n, path in paths.items() if path and (n in names or is_the_scripts(n)))
+    return {each for each in found if each.endswith(".py") and os.path.isabs(each)}
+
+
+@functools.cache
+def _members_named_in(path: str) -> frozenset[str]:
+    return frozenset(re.findall(r"\w\.(\w+)", Path(path).read_text(errors="replace")))
 
 
 class _Source:
@@ -102,8 +158,18 @@ class _Source:
         owners = (each for each in self.above(node) if node.id in self._locals.get(each, ()))
         return next(owners, None), node.id
 
+    def named(self, name: str) -> list[_Variable]:
+        return [each for each, uses in self.uses.items() if each[1] == name and uses]
+
     def place(self, node: Any) -> str:
-        return f"{Path(self._files[[node, *self.above(node)][-1]]).name}:{node.lineno}"
+        return f"{Path(self._path_of(node)).name}:{node.lineno}"
+
+    def is_in_main(self, node: ast.AST) -> bool:
+        """No other file can name its variables."""
+        return self._path_of(node) == getattr(sys.modules.get("__main__"), "__file__", None)
+
+    def _path_of(self, node: ast.AST) -> str:
+        return self._files[[node, *self.above(node)][-1]]
 
     def _add(self, tree: ast.AST, path: str) -> None:
         self._files[tree] = path
@@ -124,15 +190,19 @@ _source_of = functools.lru_cache(16)(_Source)
 class _Flow:
     """Follows one value, whatever the order of the statements. Raises _SteersError."""
 
-    def __init__(self, source: _Source, running: set[str]) -> None:
-        self._source, self._running = source, running
+    def __init__(self, source: _Source, running: set[str], others: set[str], is_bulk: bool) -> None:
+        """`others` are files that may read what it stores. A saved tensor may be a cache."""
+        self._source, self._running, self._others = source, running, others
+        self._may_load = is_bulk and any(_LOADING.match(name) for _, name in source.uses)
         self._done, self._todo = set[Any](), deque[tuple[Any, Any]]()
 
     def begin(self, nodes: list[ast.AST], by_a_library: bool) -> None:
         for node in nodes:  # A statement stands for the truth of its test.
             self._then(self._reach, getattr(node, "test", node))
+            if isinstance(node, ast.Call) and not (by_a_library or self._is_a_plain_method(node)):
+                self._call(node, node)  # A function of PyTorch's has read it.
         for variable in list(self._source.uses) if by_a_library else ():
-            if variable[1] in _FRAMEWORKS and self._is_handed_in(variable):
+            if self._is_handed_in(variable):
                 self._then(self._mark, variable)
         while self._todo:
             step, subject = self._todo.popleft()
@@ -146,7 +216,7 @@ class _Flow:
     def _reach(self, node: Any) -> None:
         """That expression may have the value, or one that was computed from it."""
         match parent := self._source.parent[node]:
-            case _ if isinstance(node, ast.Expr) or isinstance(parent, ast.Expr | ast.Assert):
+            case _ if isinstance(node, ast.Expr) or isinstance(parent, ast.Expr):
                 pass
             case _ if isinstance(getattr(node, "ctx", None), ast.Store):
                 self._store(node)
@@ -175,8 +245,8 @@ class _Flow:
                 self._then(self._decide, parent)
             case ast.Return() | ast.Yield() | ast.YieldFrom():
                 self._return(parent)
-            case ast.Raise():
-                pass
+            case ast.Raise() | ast.Assert():
+                self._raise(parent)
             case ast.expr() | ast.keyword():
                 self._then(self._reach, parent)
                 if isinstance(parent, ast.IfExp | ast.BoolOp):
@@ -200,6 +270,18 @@ class _Flow:
                 self._then(self._decide, next(loops))
             elif isinstance(node, ast.Return | ast.Yield):
                 self._then(self._decide, self._return(node))
+            elif isinstance(node, ast.Raise | ast.Assert):
+                self._raise(node)
+
+    def _raise(self, node: ast.AST) -> None:
+        """It ends the job, unless a `try` lies around it, or around a call of its function."""
+        source, places, seen = self._source, [node], set[ast.AST]()
+        for each in (above for place in places for above in source.above(place)):
+            if isinstance(each, ast.Try) and each.handlers:
+                self._then(self._decide, each)
+            elif isinstance(each, _FUNCTIONS) and each not in seen:
+                seen.add(each)
+                places += (use for v in source.named(each.name) for use in source.uses[v])
 
     def _call(self, call: ast.Call, argument: ast.AST | None = None) -> None:
         """Without an `argument` that has the value, that decides whether the call is made."""
@@ -214,17 +296,18 @@ class _Flow:
                     self._then(self._mark, (function, each))
         elif isinstance(call.func, ast.Attribute) and last in _ADDING:
             self._put_in(call.func.value)
-        elif not (_HARMLESS.fullmatch(name) or last in ("format", "join")):
-            self._steers(call)
+        else:
+            may_come_back = argument and self._may_load and _SAVING.fullmatch(name)
+            if may_come_back or not (_HARMLESS.fullmatch(name) or last in ("format", "join")):
+                self._steers(call)
 
     def _is_a_plain_method(self, call: ast.Call) -> bool:
-        names = "item", "items", "keys", "values", "get", "mean", "sum", "tolist", "cpu", "detach"
-        return isinstance(call.func, ast.Attribute) and call.func.attr in names
+        return isinstance(call.func, ast.Attribute) and call.func.attr in _PLAIN_METHODS
 
     def _store(self, target: ast.AST) -> None:
         match target:
             case ast.Name() | ast.Attribute(ast.Name("self")):
-                self._then(self._mark, self._source.variable(target))
+                self._keep_in(target)
             case ast.Tuple(parts) | ast.List(parts):
                 for each in parts:
                     self._store(each)
@@ -242,10 +325,17 @@ class _Flow:
         if not isinstance(container, ast.Name | ast.Attribute):
             self._steers(container)
             return
-        uses = self._source.uses[variable := self._source.variable(container)]
+        uses = self._source.uses[self._source.variable(container)]
         values = [self._value_of(each) for each in uses if isinstance(each.ctx, ast.Store)]
         if not (values and all(map(_makes_a_container, values))):
             self._steers(container)
+        self._keep_in(container)
+
+    def _keep_in(self, target: ast.Name | ast.Attribute) -> None:
+        owner, name = variable = self._source.variable(target)
+        is_public = owner == "." or (owner is None and not self._source.is_in_main(target))
+        if is_public and any(name in _members_named_in(each) for each in self._others):
+            self._steers(target)
         self._then(self._mark, variable)
 
     def _value_of(self, target: Any) -> Any:
@@ -259,7 +349,7 @@ class _Flow:
     def _return(self, node: ast.AST) -> ast.AST:
         source = self._source
         function: Any = next(each for each in source.above(node) if isinstance(each, _FUNCTIONS))
-        callers = [each for each in source.uses if each[1] == function.name and source.uses[each]]
+        callers = source.named(function.name)
         if not (callers or function.name in self._running):
             self._steers(node)
         for each in callers:
@@ -273,7 +363,9 @@ class _Flow:
                 self._then(self._reach, each)
 
     def _is_handed_in(self, variable: _Variable) -> bool:
-        return not any(isinstance(each.ctx, ast.Store) for each in self._source.uses[variable])
+        owner, name = variable
+        is_read = not any(isinstance(each.ctx, ast.Store) for each in self._source.uses[variable])
+        return is_read and name in (_KEPT_SCORES if owner == "." else _GIVEN_SCORES)
 
     def _steers(self, node: ast.AST) -> None:
         raise _SteersError(self._source.place(node))

@@ -5,12 +5,13 @@ import functools
 import gc
 from typing import Any
 
-from torch.optim.lr_scheduler import ReduceLROnPlateau
-
 from replayaudit.torch.capture.call import Call
 from replayaudit.torch.history.between_steps import KEY, Work
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.lookback.reading import AttemptLog
+
+#: The schedulers to which a framework hands an evaluation's score.
+_GO_BY_SCORES = "ReduceLROnPlateau", "GreedyLR"
 
 
 def check_work_around(log: AttemptLog, rank: int, step: int) -> None:
@@ -19,7 +20,7 @@ def check_work_around(log: AttemptLog, rank: int, step: int) -> None:
     if work.has_shared and rank:  # Scripts often have rank 0 decide for all.
         work.add(Work([], (first := _logged(log, 0, step)).doubt, first.has_read))
     if work.has_read and not work.doubt and _has_a_plateau_scheduler():
-        work.doubt = "an evaluation that ReduceLROnPlateau may have gone by"
+        work.doubt = "an evaluation that a scheduler may have gone by"
     if doubt := work.doubt or next(filter(None, map(_differing, work.calls)), ""):
         raise LogError(f"the step rests on {doubt}")
 
@@ -44,4 +45,5 @@ def _differing(logged: Any) -> str:
 
 @functools.cache
 def _has_a_plateau_scheduler() -> bool:
-    return any(issubclass(type(each), ReduceLROnPlateau) for each in gc.get_objects())
+    kinds = set(map(type, gc.get_objects()))
+    return any(base.__name__ in _GO_BY_SCORES for each in kinds for base in each.__mro__)
