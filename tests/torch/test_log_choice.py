@@ -20,22 +20,29 @@ from tests.torch.small_jobs import DDP, mlp, run
         (70e9, 4096, 4096, True, ""),
         (70e9, 4096, 512, True, "to a step"),
         (8e9, 8, 8192, True, "to a step"),
-        (8e9, 512, 8192, True, "of a core"),
+        (70e9, 512, 8192, True, "of a core"),
         (3e6, 3, 128, False, "to a step"),
         (3e6, 3, 4096, False, ""),
     ],
 )
 def test_the_log_is_on_where_a_step_dwarfs_it(weights, ranks, tokens, on_gpu, objection):
-    shard = weights // ranks
-    sizes = Sizes.of(2 * shard, 2, 8 * tokens, 4 * weights, 8 * weights * tokens, 4 * shard)
-    found = Forecast.of(sizes, ranks, on_gpu, sizes.suit_neighbours(ranks, on_gpu)).objection()
+    found = forecast(weights, ranks, tokens, on_gpu).objection()
     assert objection in found and bool(found) == bool(objection)
 
 
+def forecast(weights, ranks, tokens, on_gpu, tensors=None):
+    shard, read_bytes = weights // ranks, log_choice.as_read(4 * weights, 4 * weights)
+    tensors = tensors or {70e9: 723, 8e9: 291, 3e6: 39}[weights]
+    sizes = Sizes.of(2 * shard, 2, 8 * tokens, read_bytes, 8 * weights * tokens, 4 * shard, tensors)
+    return Forecast.of(sizes, ranks, on_gpu, sizes.suit_neighbours(ranks, on_gpu))
+
+
 def test_a_large_jobs_log_has_no_gradients():
-    shard = 70e9 // 4096
-    sizes = Sizes.of(2 * shard, 2, 8 * 8192, 4 * 70e9, 8 * 70e9 * 8192, 4 * shard)
-    assert Forecast.of(sizes, 4096, True, sizes.suit_neighbours(4096, True)).step_bytes < 70e9 / 2
+    assert forecast(70e9, 4096, 8192, True).step_bytes < 70e9 / 2
+
+
+def test_the_hosts_work_for_each_weight_counts():
+    assert "to a step" in forecast(70e9, 4096, 8192, True, tensors=10_000).objection()
 
 
 def job_that_allows(me, cost, steps):

@@ -10,6 +10,7 @@ from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.torch.capture import after_sums, transcript
 from replayaudit.torch.history import loans, log_choice, logged_weights
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.log_files import RankLog
@@ -70,7 +71,8 @@ def job(me, kind, operator, faulty_step=3, count=3):
     elif operator:
         override(operator, after=spoil)
     if "large" in kind:  # Its bytes are lent, and go to the file in pieces, as they are.
-        loans.PIECE_BYTES = logged_weights.MAX_KEPT_BYTES = 1024
+        loans.PIECE_BYTES = loans._MAPPED_BYTES = logged_weights.MAX_KEPT_BYTES = 1024
+        after_sums._COPIED_BYTES = transcript.MAX_SUMS_BYTES = 0
     if "checked" in kind:
         log_choice.MAX_TAPED_BYTES = 0
     model, extra = mlp().to(torch.bfloat16 if kind == "masters" else torch.float32), {}

@@ -8,9 +8,10 @@ of the claim by themselves, and replay/leads.py decides what a difference means.
 import contextlib
 import dataclasses
 import functools
+import operator
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import filterfalse
+from itertools import chain, filterfalse
 from types import MemberDescriptorType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakSet
@@ -54,6 +55,7 @@ def left_by_a_run(
     results: Sequence[Any] = (),
     variables: Iterable[tuple[str, Any]] = (),
     further: Iterable[tuple[str, Any]] = (),
+    attributes: "ModuleAttributes | None" = None,
 ) -> dict[Place, Value]:
     """The tensors and numbers in the model's modules, in `results` and in the script's `variables`.
 
@@ -65,11 +67,10 @@ def left_by_a_run(
         found.add(_RESULT, each, any_size=True)
     for name, buffer in state.buffers().items():
         found.add(name, buffer, any_size=True)
-    for prefix, module in state.named_modules:
-        if not isinstance(module, nn.parallel.DistributedDataParallel):
-            for name in [*filterfalse(_OF_EVERY_MODULE.__contains__, space := vars(module))]:
-                value = space.get(name)
-                found.add(f"{prefix}{name}", value, any_size=isinstance(value, Tensor))
+    numbers, others_in_modules = (attributes or ModuleAttributes(state)).now()
+    found.values.update(numbers)
+    for name, value in others_in_modules:
+        found.add(name, value, any_size=isinstance(value, Tensor))
     for name, value in variables:
         found.add(f"the variable {name}", value, any_size=False)
     others, known = _Found(), set(map(id, found.values.values()))
@@ -80,6 +81,41 @@ def left_by_a_run(
             found.values[place] = value
             known.add(id(value))
     return found.values
+
+
+class ModuleAttributes:
+    """Those of a model. Most are numbers that never change, and are named only once."""
+
+    def __init__(self, state: State) -> None:
+        ddp = nn.parallel.DistributedDataParallel
+        self._spaces = [(p, vars(m)) for p, m in state.named_modules if not isinstance(m, ddp)]
+        self._keys: list[str] = []
+        #: The values that are numbers or text, and where they are. And where the rest are.
+        self._constants, self._owners, self._names = list[Any](), list[Any](), list[str]()
+        self._others: list[tuple[str, dict[str, Any], str]] = []
+        self._numbers: dict[Place, Value] = {}
+
+    def now(self) -> tuple[dict[Place, Value], Iterator[tuple[str, Any]]]:
+        """The numbers, and by name all that may hold more."""
+        keys = list(chain.from_iterable(map(operator.itemgetter(1), self._spaces)))
+        values = map(dict.get, self._owners, self._names)
+        if keys != self._keys or not all(map(operator.is_, values, self._constants)):
+            self._keys = keys
+            self._sort()
+        return self._numbers, ((label, space.get(name)) for label, space, name in self._others)
+
+    def _sort(self) -> None:
+        found, self._constants, self._owners, self._names, self._others = _Found(), [], [], [], []
+        for prefix, space in self._spaces:
+            for name in [*filterfalse(_OF_EVERY_MODULE.__contains__, space)]:
+                if type(value := space.get(name)) in (int, float, bool, str, NoneType):
+                    found.add(prefix + name, value, any_size=False)
+                    self._constants.append(value)
+                    self._owners.append(space)
+                    self._names.append(name)
+                else:
+                    self._others.append((prefix + name, space, name))
+        self._numbers = found.values
 
 
 class _Found:
@@ -99,10 +135,11 @@ class _Found:
             if not value.dtype.hasobject and (any_size or self._fits(value.nbytes)):
                 self._keep(name, which, draw(value.tobytes()))
         elif depth < MAX_DEPTH and type(value) not in (NoneType, str):
-            if not depth and not any_size and dataclasses.is_dataclass(type(value)):
+            if not depth and not any_size:
                 if id(value) in self._opened:
                     return
-                self._opened[id(value)] = value
+                if dataclasses.is_dataclass(type(value)):
+                    self._opened[id(value)] = value
             items = _items_of(value, opens_objects=name.startswith(_RESULT))
             for key, item in items[-MAX_ITEMS:]:
                 few = MAX_ITEMS if isinstance(key, str) else MAX_NAMED_ITEMS

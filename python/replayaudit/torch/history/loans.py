@@ -4,13 +4,16 @@ A GPU's are copied to the host, where memory is not scarce. On a CPU the thread 
 memory, a piece at a time. Should the job need that back first, only the rest is copied.
 """
 
+import contextlib
 import itertools
+import mmap
 import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 from operator import attrgetter
 
 import numpy as np
+import torch
 from torch import Tensor
 
 from replayaudit.torch import internals
@@ -21,13 +24,26 @@ from replayaudit.torch.kernels.fingerprint import host_bytes
 
 #: The thread takes so much at a time. No more than this is simply copied.
 PIECE_BYTES = 4 << 20
+#: A copy of this size gets pages of its own. In the heap it would leave a hole that stays.
+_MAPPED_BYTES = 1 << 20
 
 
 def copied_to_host(tensors: Sequence[Tensor]) -> list[Tensor]:
     """Their elements end to end, in few copies. A GPU takes its own time."""
     runs = itertools.groupby(filter(Tensor.numel, tensors), attrgetter("dtype", "device"))
     with internals.unwatched():
-        return [internals.joined(list(run)).to("cpu", non_blocking=True) for _, run in runs]
+        return [_copied(list(run)) for _, run in runs]
+
+
+def _copied(tensors: list[Tensor]) -> Tensor:
+    size_bytes = sum([each.nbytes for each in tensors])
+    if not tensors[0].is_cpu or size_bytes < _MAPPED_BYTES:
+        return internals.joined(tensors).to("cpu", non_blocking=True)
+    room = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError, AttributeError):
+        room.madvise(mmap.MADV_HUGEPAGE)
+    copy = torch.frombuffer(room, dtype=tensors[0].dtype)
+    return torch.cat([each.detach().reshape(-1) for each in tensors], out=copy)
 
 
 class Loan:

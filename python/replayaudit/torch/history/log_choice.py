@@ -25,8 +25,11 @@ _GPU_FLOPS, _GPU_BYTES, _CORE_FLOPS, _CORE_BYTES = 791e12, 4.32e12, 50e9, 8e9
 _COPIED_BYTES, _PACKED_BYTES, _WRITTEN_BYTES = 25e9, 250e6, 1e9
 #: The weights and two moments, which a tape has once in a stretch.
 _STATE_TO_GRADIENTS = 3
-#: Python's part, in each step.
-_LEAST_S = 0.002
+#: Python's part in each step, and for each of a rank's weights: to look at the modules, to tape the
+#: update, and to play a neighbour's. See journal/what-the-log-costs.md.
+_LEAST_S, _LOOKING_S, _TAPING_S, _PLAYING_S = 0.002, 25e-6, 25e-6, 25e-6
+#: A fingerprint costs this share of a pass, if that also takes a sum's checksums.
+_SHARED_PASS = 0.3
 #: By the bytes of a weight: the share of those that its change in a step packs to.
 _PACKS_TO = {2: 3 / 16, 4: 19 / 32}
 _TURN_ON = "REPLAYAUDIT_REPLAY_LOG=1 turns it on"
@@ -51,6 +54,8 @@ class Sizes(NamedTuple):
     update_bytes: float
     #: Its slice of the weights in place of the first two, if that is written as it is.
     unpacked_bytes: float
+    #: How many tensors its weights are.
+    weights: float
 
     @classmethod
     def of(
@@ -58,16 +63,18 @@ class Sizes(NamedTuple):
         weights_bytes: int,
         width: int,
         other_bytes: int,
-        read_bytes: int,
+        read_bytes: float,
         arithmetic: int,
         gradients_bytes: float,
+        weights: int,
     ) -> "Sizes":
         """`width` is the bytes of one weight, or 0 if they are not packed."""
         update_bytes = gradients_bytes * (1 + _STATE_TO_GRADIENTS / STRETCH_STEPS)
         rest = other_bytes, read_bytes, arithmetic, update_bytes
         if not width:
-            return cls(0, 0, *rest, weights_bytes)
-        return cls(weights_bytes, weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS), *rest, 0)
+            return cls(0, 0, *rest, weights_bytes, weights)
+        packed_bytes = weights_bytes * (_PACKS_TO[width] + 1 / STRETCH_STEPS)
+        return cls(weights_bytes, packed_bytes, *rest, 0, weights)
 
     def suit_neighbours(self, ranks: int, on_gpu: bool) -> bool:
         """Whether the tapes are too many to keep, and a rank has room for another's state."""
@@ -99,7 +106,8 @@ class Forecast(NamedTuple):
         else:  # Such a job has no idle core.
             step_s, beside_s = sizes.arithmetic / _CORE_FLOPS, 0.0
             cost_s = sizes.read_bytes / _CORE_BYTES + packing_s
-        step_s = max(step_s, _LEAST_S)
+        each_s = _LOOKING_S + _TAPING_S * bool(sizes.update_bytes) + _PLAYING_S * by_neighbours
+        step_s, cost_s = max(step_s, _LEAST_S), cost_s + sizes.weights * each_s
         kept_bytes = sizes.unpacked_bytes + sizes.update_bytes * (not by_neighbours)
         step_bytes = ranks * (sizes.packed_bytes + sizes.other_bytes + kept_bytes)
         return cls((cost_s + _LEAST_S) / step_s, beside_s / step_s, step_bytes, step_bytes / step_s)
@@ -122,6 +130,11 @@ class Forecast(NamedTuple):
             f"{_amount(self.bytes_per_s)}/s, and reaches back {steps:,} steps in "
             f"{_amount(steps * self.step_bytes)}{_MORE_SPACE * (steps < _WANTED_STEPS)}"
         )
+
+
+def as_read(read_bytes: float, shared_bytes: float) -> float:
+    """For `Sizes`, if some of those bytes are read for the checksums of sums anyway."""
+    return read_bytes - (1 - _SHARED_PASS) * shared_bytes
 
 
 def recall(run_folder: Path, shape: str) -> str | None:

@@ -352,7 +352,9 @@ class ReplayLog:
         other_bytes = sum(each.nbytes for each in step.tensors) if step else 0
         other_bytes += transcript.answers_bytes if transcript else 0
         unfit = unfit or _OVERFLOWS * bool(transcript and transcript.overflows)
-        read_bytes = transcript.read_bytes if transcript else 0
+        read_bytes = (
+            log_choice.as_read(transcript.read_bytes, transcript.shared_bytes) if transcript else 0
+        )
         read_bytes += sum(local(g).nbytes for each in weights.replicated_gradients() for g in each)
         mine = (
             weights.slice_bytes,
@@ -361,7 +363,9 @@ class ReplayLog:
             read_bytes,
             run.recorder.arithmetic,
         )
-        unfit, total, _ = self._gather(unfit, Sizes.of(*mine, self._updates.read_bytes()), [])
+        unfit, total, _ = self._gather(
+            unfit, Sizes.of(*mine, self._updates.read_bytes(), len(weights.weights)), []
+        )
         size, on_gpu = world.group.size, self._state.device.type != "cpu"
         mean = Sizes(*(each / size for each in total))
         ranks = mean.suit_neighbours(size, on_gpu) and neighbours_of(world.rank, world.roster.chips)

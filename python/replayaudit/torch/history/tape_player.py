@@ -42,14 +42,15 @@ class _DoubtError(Exception):
 class TapePlayer:
     def __init__(self, rank: int) -> None:
         self._rank = rank
-        #: The last step that was played, the state that it left, and why that is in doubt.
-        self.step, self._state, self._doubt = 0, dict[str, Tensor](), ""
+        #: The last step that was played, and why the state that it left is in doubt.
+        self.step, self._doubt = 0, ""
+        self._last: _Playing | None = None
 
     def play(self, step: int, tape: dict[str, Any], values: bytearray) -> Verdict:
         """`values` are all that the tape has apart: any state, and then what the update read."""
         others, is_whole = list[int](), tape.get("is whole")
         if is_whole:
-            self._state, self._doubt = {}, ""
+            self._last, self._doubt = None, ""
         try:
             if "entries" not in tape:
                 raise _DoubtError(f"cannot be replayed: {tape.get('problem', 'it has no tape')}")
@@ -57,10 +58,11 @@ class TapePlayer:
                 raise _DoubtError("cannot be replayed, since the one before it was not")
             if not self._doubt:
                 with internals.unwatched(), torch.no_grad():
-                    self._state, others = _Playing(tape, values).play(self._state)
+                    last, self._last = self._last, _Playing(tape, values)
+                    others = self._last.play(last)
         except Exception as error:  # A tape can be wrong in any way, as the chip in doubt made it.
             why = error if isinstance(error, _DoubtError) else f"cannot be replayed: {error!r}"
-            self._state, self._doubt = {}, f"rank {self._rank}'s update in step {step} {why}"
+            self._last, self._doubt = None, f"rank {self._rank}'s update in step {step} {why}"
         self.step = step
         return Verdict(tape.get("digest", 0), self._doubt, others)
 
@@ -77,10 +79,10 @@ class _Playing:
         self._behind: dict[int, set[int]] = {}
         self._sent: list[Fingerprint] = []
 
-    def play(self, state: dict[str, Tensor]) -> tuple[dict[str, Tensor], list[int]]:
-        """Returns the results, and the "others" behind them. Raises _DoubtError."""
+    def play(self, last: "_Playing | None") -> list[int]:
+        """Returns the "others" behind its results. Raises _DoubtError."""
         tape = self._tape
-        before = self._load() if tape["is whole"] else self._take_over(state)
+        before = self._take_over(last) if last else self._load()
         players: dict[str, Callable[..., None]] = {"give": self._give, "other": self._give_other}
         players |= {"call": self._call, "read": self._read, "send": self._send}
         for kind, *rest in tape["entries"]:
@@ -90,13 +92,14 @@ class _Playing:
         claimed = dict(tape["left"])
         if combine(list(claimed.values())[: tape["state"]]) != tape["digest"]:
             raise _DoubtError("is not what the ranks tallied")
-        if tape["is whole"] and combine(before) != tape["before"]:
+        if not last and combine(before) != tape["before"]:
             raise _DoubtError(f"began with another state than the step before left: {_EITHER}")
         if self._sent != tape["sent"]:
             raise _DoubtError(f"sent other values than its replay: {_EITHER}")
         for name in (n for n, each in zip(results, got, strict=True) if each != claimed[n]):
             raise _DoubtError(f"left another {name} than its replay: {_EITHER}")
-        return results, sorted(self._behind_views(list(tape["results"].values())))
+        self._forget_all_but(list(tape["results"].values()))
+        return sorted(self._behind_views(list(tape["results"].values())))
 
     def __getitem__(self, view: int) -> Tensor:
         if view not in self._views:
@@ -114,19 +117,22 @@ class _Playing:
             each.copy_(self._next(each.nbytes).clone().view(each.dtype).view(each.shape))
         return fingerprints(own)
 
-    def _take_over(self, state: dict[str, Tensor]) -> list[Fingerprint]:
-        """A tensor that is laid out as before, and is alone in its storage, needs no copy."""
-        views, own = self._tape["views"], self._tape["own"]
-        for name, view in own.items():
-            number, dtype, *layout = views[view]
-            storage = (tensor := state[name]).untyped_storage()
-            is_alike = layout == [tensor.storage_offset(), [*tensor.shape], [*tensor.stride()]]
-            is_alike &= storage.nbytes() == tensor.nbytes == self._tape["storages"][number][1]
-            if is_alike and number not in self._storages and str(tensor.dtype).endswith(dtype):
-                self._storages[number], self._views[view] = storage, tensor
-            else:
-                self[view].copy_(tensor)
+    def _take_over(self, last: "_Playing") -> list[Fingerprint]:
+        """State that is laid out as before stays where it is."""
+        tape, was, own = self._tape, last._tape, self._tape["own"]
+        count = max(own.values(), default=-1) + 1
+        if own.items() <= was["results"].items() and tape["views"][:count] == was["views"][:count]:
+            self._views = {view: last[view] for view in own.values()}
+            self._storages = {n: last._storages[n] for n, *_ in tape["views"][:count]}
+        else:
+            for name, view in own.items():
+                self[view].copy_(last[was["results"][name]])
         return []
+
+    def _forget_all_but(self, views: list[int]) -> None:
+        self._views = {view: self[view] for view in views}
+        self._storages = {n: self._storages[n] for n in (self._tape["views"][v][0] for v in views)}
+        self._values = self._values.new_empty(0)
 
     def _next(self, size_bytes: int) -> Tensor:
         self._at += size_bytes
@@ -155,7 +161,7 @@ class _Playing:
         keys: list[str],
         named: list[Any],
         made: list[int | None],
-        written: list[int],
+        written: list[Any],
     ) -> None:
         given, values = self._decoded(args), self._decoded(named)
         result = operator_named(name).run(*given, **dict(zip(keys, values, strict=True)))
@@ -166,14 +172,13 @@ class _Playing:
             for view in _views_in(named):
                 self._views.pop(view, None)
         if self._behind:
-            self._spread(list(_views_in([args, named])), [*made, *written])
+            targets = (self._tape["views"][view][0] for view in _views_in(written))
+            self._spread(list(_views_in([args, named])), [*made, *targets])
 
     def _decoded(self, value: Any) -> Any:
         if type(value) is list:
-            return list(map(self._decoded, value))
-        if type(value) is dict:
-            return self[value["tensor"]] if "tensor" in value else parcel.decode(value)
-        return value
+            return [self[v["tensor"]] if _is_a_place(v) else self._decoded(v) for v in value]
+        return parcel.decode(value) if type(value) is dict else value
 
     def _read(self, view: int, value: str) -> None:
         if repr(self[view].item()) != value:
@@ -193,9 +198,13 @@ class _Playing:
         return set[int]().union(*(self._behind.get(each, ()) for each in numbers))
 
 
+def _is_a_place(value: Any) -> bool:
+    return type(value) is dict and "tensor" in value
+
+
 def _views_in(value: Any) -> Iterator[int]:
     if isinstance(value, list):
         for each in value:
             yield from _views_in(each)
-    elif isinstance(value, dict) and "tensor" in value:
+    elif _is_a_place(value):
         yield value["tensor"]

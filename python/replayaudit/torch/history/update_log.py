@@ -97,6 +97,7 @@ class UpdateLog:
         #: The last step whose tape is whole, and the state as that began.
         self.whole: tuple[int, Loan | None] = 0, None
         self.neighbours: Neighbours | None = None
+        self.tape: Tape | None = None
         self._losses, self._sharers = 0, weights.slices if _shards_its_optimizer(state) else 1
 
     def read_bytes(self) -> float:
@@ -254,7 +255,8 @@ class _Taped(_Logged):
         self._is_whole, self._follows = step == self._step, log.taped_step == self._step - 1 > 0
         self._loans += [loan] if loan and self._is_whole else []
         self._began, self._names_then, self._kept_bytes = began, list(state.tensors()), 0
-        self._tape = Tape(own, [*held, *map(local, state.gradients())], self._keep)
+        held += internals.locals_of(state.gradients())
+        self._tape = log.tape = Tape(own, held, self._keep, log.tape)
 
     def run(self, runner: Callable[[Call], Any], call: Call) -> Any:
         if self._is_inside or self._problem:
@@ -302,7 +304,9 @@ class _Taped(_Logged):
         return result
 
     def _close(self, left: Mapping[str, Tensor], names: list[str]) -> None:
-        self._details = self._tape.end(left, (n for n in names if n not in self._log.shared))
+        rest, shared = dict(left), self._log.shared
+        own = {name: rest.pop(name) for name in names if name not in shared}
+        self._details = self._tape.end(own, rest)
         self._problem = self._problem or self._tape.problem
         self._log.taped_step = 0 if self._problem else self._step
         others = [name for name in list(left)[len(names) :] if name in self._details["results"]]

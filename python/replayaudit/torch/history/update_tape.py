@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, UntypedStorage
@@ -27,6 +27,7 @@ from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import (
     SEQUENCES,
     Fingerprint,
+    address_of,
     bytes_of,
     fingerprints,
     tensors_in,
@@ -70,6 +71,8 @@ class _Room:
     views: dict[object, int] = field(default_factory=dict)
     number: int | None = None
     lasts: bool = False
+    #: Whether it is in a `_Start`.
+    is_kept: bool = False
     is_written: bool = False
     #: Whether it should have the flag that any writer clears (../screen/held.py), and whether that
     #: has gone without a call that the tape has.
@@ -95,6 +98,19 @@ class _Room:
         self.covered.clear()
 
 
+class _Start(NamedTuple):
+    """What a tape knows before its first call. The next begins with it, if the state stays put."""
+
+    #: The name, the `id` and the address of each tensor of the state.
+    key: tuple[list[str], list[int], list[int]]
+    rooms: dict[int, _Room]
+    storages: list[tuple[str, int]]
+    views: list[tuple[Any, ...]]
+    #: Each tensor's view by its name, and by its `id` what stands for it in a call.
+    own: dict[str, int]
+    places: dict[int, dict[str, int]]
+
+
 class Tape:
     """`own` is the state that a replayer carries. `held` is all else that the update may read.
 
@@ -106,8 +122,9 @@ class Tape:
         own: Mapping[str, Tensor],
         held: Iterable[Tensor],
         keep: Callable[[list[Tensor]], None],
+        last: "Tape | None",
     ) -> None:
-        self._rooms, self._keep = dict[int, _Room](), keep
+        self._rooms, self._places, self._keep = dict[int, _Room](), dict[int, Any](), keep
         self._storages: list[tuple[str, int]] = []
         self._views: list[tuple[Any, ...]] = []
         self._entries: list[tuple[Any, ...]] = []
@@ -119,25 +136,46 @@ class Tape:
         self.problem = ""
         #: Whether the optimizers have stepped. An evaluation may follow, which is left out.
         self.has_stepped = False
-        for origin, tensors in (_Origin.OWN, own.values()), (_Origin.HELD, held):
-            for room in map(self._room, tensors):
-                room.origin, room.lasts = origin, True
-        self._own = {name: self._view(each) for name, each in own.items()}
+        #: They are kept alive, so that no other tensor gets one's `id`.
+        self._tensors, self._is_as_it_began = list(own.values()), True
+        start = last and last._is_as_it_began and last._start
+        if not (start and start.key == _key_of(own)):
+            start = self._describe(own)
+        self._start: _Start = start
+        self._rooms, self._places = dict(start.rooms), start.places
+        self._storages, self._views = list(start.storages), list(start.views)
+        for room in map(self._room, held):
+            self._change(room).origin, room.lasts = _Origin.HELD, True
+
+    def _describe(self, own: Mapping[str, Tensor]) -> _Start:
+        views = {name: self._view(each) for name, each in own.items()}
         for each in own.values():
-            self._room(each).add(*parcel.span_of(each))
+            (room := self._room(each)).add(*parcel.span_of(each))
+            room.origin, room.lasts, room.is_kept = _Origin.OWN, True, True
+        places = {id(each): {"tensor": views[name]} for name, each in own.items()}
+        return _Start(_key_of(own), self._rooms, self._storages, self._views, views, places)
+
+    def _change(self, room: _Room) -> _Room:
+        """Call it first, unless all that changes is what the room has `covered`."""
+        if room.is_kept:
+            self._is_as_it_began, self._places = False, {}
+        return room
 
     def before(self, call: Call) -> tuple[Any, ...] | None:
         """Call it just before each operator, and pass what it returns on to `after`."""
         operator, tensors = call.operator, call.tensors()
         if operator.func is _FROM_PYTHON:
-            self._room(tensors[0]).origin = _Origin.CHECKED
+            self._change(self._room(tensors[0])).origin = _Origin.CHECKED
         elif operator.name.startswith(_COLLECTIVES):  # It may hand a copy to the real one.
             self.send([] if _ONLY_WAITS.search(operator.name) else tensors, [])
         elif operator.computes or operator.allocates or operator.func is internals.item:
-            if tensors and not self._meets(tensors):
+            others = self._but_own(tensors)
+            if tensors and len(others) == len(tensors) and not self._meets(tensors):
                 return None
-            can_repeat = operator.func and not operator.may_draw and call.can_be_copied()
-            if not (can_repeat and self._give(call.inputs())):
+            can_repeat = operator.func and not operator.may_draw
+            can_repeat = can_repeat and all(map(internals.is_plain, others))
+            inputs = self._but_own(call.inputs()) if "out" in call.kwargs else others
+            if not (can_repeat and self._give(inputs)):
                 return ()
             named = self._placed(list(call.kwargs.values()))
             return operator.name, self._placed(call.args), list(call.kwargs), named
@@ -152,14 +190,14 @@ class Tape:
             self._add("read", entry[1][0]["tensor"], repr(result))
         else:
             written = call.written()
-            for each in written:
+            for each in self._but_own(written):
                 (room := self._room(each)).is_written = True
                 if room.origin is _Origin.HELD:
                     room.is_flagged = internals.is_copy_on_write(each)
                 if "out" in call.kwargs:
-                    room.add(*parcel.span_of(each))
+                    self._change(room).add(*parcel.span_of(each))
             made = list(map(self._made, tensors_in(result)))
-            self._add("call", *entry, made, [self._room(each).number for each in written])
+            self._add("call", *entry, made, self._placed(written))
 
     def lose(self, call: Call, result: Any) -> None:
         """For a call that is left out."""
@@ -171,7 +209,7 @@ class Tape:
         if steers or any(each.lasts for each in rooms):
             self.problem = self.problem or f"the log cannot repeat its {call.operator.name}"
         for each in rooms:
-            each.drop(*_ALL)
+            self._change(each).drop(*_ALL)
             each.origin = _Origin.LOST
 
     def send(self, sent: Sequence[Tensor], received: Sequence[Tensor]) -> None:
@@ -187,17 +225,19 @@ class Tape:
             elif not self.has_stepped:
                 self.problem = self.problem or "the log cannot repeat what it sent to other ranks"
         for each in received:
-            (room := self._room(each)).drop(*parcel.span_of(each))
+            (room := self._change(self._room(each))).drop(*parcel.span_of(each))
             room.origin = _Origin.CHECKED if room.lasts else origin
 
-    def end(self, left: Mapping[str, Tensor], own: Iterable[str]) -> dict[str, Any]:
+    def end(self, own: Mapping[str, Tensor], left: Mapping[str, Tensor]) -> dict[str, Any]:
         """All of it, for JSON. It says where a replayer has the results: all of the `own` state,
-        and whatever else the update has written of the tensors that it has `left`."""
-        own = set(own)
-        if not self._give([left[name] for name in left if name in own]):
-            self.problem = self.problem or "the log cannot repeat how it made some of its state"
-        results = {n: self._view(t) for n, t in left.items() if n in own or self._has_made(t)}
-        parts = self._storages, self._views, self._entries, self._own, results
+        and whatever the update has written of the other tensors that it has `left`."""
+        results, self._tensors = self._start.own, []
+        if not (self._is_as_it_began and self._start.key == _key_of(own)):
+            if not self._give(list(own.values())):
+                self.problem = self.problem or "the log cannot repeat how it made some of its state"
+            results = {name: self._view(each) for name, each in own.items()}
+        results = results | {n: self._view(t) for n, t in left.items() if self._has_made(t)}
+        parts = self._storages, self._views, self._entries, self._start.own, results
         return dict(zip(("storages", "views", "entries", "own", "results"), parts, strict=True))
 
     def _has_made(self, tensor: Tensor) -> bool:
@@ -263,15 +303,20 @@ class Tape:
         return self._number(tensor)
 
     def _placed(self, value: Any) -> Any:
-        if isinstance(value, Tensor):
-            return {"tensor": self._view(value)}
-        return list(map(self._placed, value)) if isinstance(value, SEQUENCES) else value
+        if isinstance(value, SEQUENCES):
+            places = self._places
+            return [places.get(id(each)) or self._placed(each) for each in value]
+        return {"tensor": self._view(value)} if isinstance(value, Tensor) else value
+
+    def _but_own(self, tensors: Sequence[Tensor]) -> list[Tensor]:
+        places = self._places
+        return [each for each in tensors if id(each) not in places]
 
     def _view(self, tensor: Tensor, room: _Room | None = None) -> int:
         room = room or self._room(tensor)
         key = tensor.dtype, tensor.storage_offset(), tensor.shape, tensor.stride()
         if (view := room.views.get(key)) is None:
-            view = room.views[key] = len(self._views)
+            view = self._change(room).views[key] = len(self._views)
             self._views.append((self._number(tensor), _name_of(key[0]), *key[1:]))
         return view
 
@@ -292,6 +337,10 @@ class Tape:
         if len(self._entries) >= MAX_ENTRIES:
             self.problem = self.problem or "it has too many calls"
         self._entries.append(entry)
+
+
+def _key_of(own: Mapping[str, Tensor]) -> tuple[list[str], list[int], list[int]]:
+    return list(own), list(map(id, own.values())), list(map(address_of, own.values()))
 
 
 @functools.cache

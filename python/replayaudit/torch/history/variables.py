@@ -26,6 +26,7 @@ from replayaudit.torch.capture.leftovers import (
     MAX_DEPTH,
     MAX_ITEMS,
     MAX_LENGTH,
+    ModuleAttributes,
     Place,
     Value,
     left_by_a_run,
@@ -147,7 +148,7 @@ class ScriptVariables:
     """A job and its replayers give each variable the same name."""
 
     def __init__(self, state: State) -> None:
-        self._state = state
+        self._state, self._attributes = state, ModuleAttributes(state)
         self._modules = [vars(m) for m in state.modules if type(m) is not DistributedDataParallel]
         #: Each as it first was, or None once it has changed.
         self._first: dict[str, Packed | None] = {
@@ -215,7 +216,8 @@ class ScriptVariables:
         leaves = (t for t in tensors_in(internals.tree_leaves(given)) if t.is_leaf)
         given["arguments' gradients"] = [t.grad for t in leaves if t.requires_grad]
         results = [given, *(gradient.results[-1:] if with_result else ())]
-        return left_by_a_run(self._state, results, [*gradient.snapshot.variables(), *added])
+        variables = [*gradient.snapshot.variables(), *added]
+        return left_by_a_run(self._state, results, variables, attributes=self._attributes)
 
     def _in_modules(self) -> Iterator[tuple[str, Binding]]:
         for place, space in enumerate(self._modules):

@@ -465,6 +465,9 @@ class Snapshot:
         return is_new
 
 
+_MAY_TRAVEL = {Tensor, *NUMBERS}
+
+
 class Attributes:
     """The buffers and attributes of modules that travel with a batch.
 
@@ -486,7 +489,8 @@ class Attributes:
             (place, key, value)
             for place, (space, first) in enumerate(zip(self._spaces, self._first, strict=True))
             for key, value in space.items()
-            if is_variable(value) or (type(value) in NUMBERS and first.get(key, ()) != value)
+            if type(value) in _MAY_TRAVEL
+            if (is_variable(value) if type(value) is Tensor else first.get(key, ()) != value)
         ]
 
     def among(self, changes: list[Change]) -> list[tuple[int, str, Any]]:
