@@ -34,6 +34,8 @@ An independent model got nine wrong clearances from the first version.
 | By an exception that a `try` catches | The value decides that whole `try` |
 | To `GreedyLR`, or within a trainer that pip has installed | It counts as a plateau scheduler, and any package that starts the audit as the script |
 
+It also found that a wrong norm from `clip_grad_norm_` could reach a rate, so replicas' norms are now compared. And no step after an evaluation under FSDP2 could be replayed, since the root's weights were gathered already. The log now says so.
+
 ## What it costs
 
 - The follower took 1.4 ms of a step with 8 weights, and 5.8 ms with 300 (10.3 before an optimizer's reads were passed over). It added about 25 µs to each operator of an evaluation. That is one thread's processor time, in one run each on a busy machine.

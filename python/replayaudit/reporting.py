@@ -41,6 +41,7 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
     finally:
         if mine:
             world.spool.report(mine, peers, _launch_for(world, mine))
+            world.has_sent_launch = True
     world.side_channel.barrier()
     if world.rank == 0 and world.folder.keeps_claims:
         world.folder.upkeep.refresh()
@@ -111,7 +112,9 @@ def report_own_end(world: World, chips_counted: int) -> None:
     """Like `report_end`, but it waits for no other rank."""
     if mine := _report_of(world, chips_counted, None):
         mine.ended = True
-        world.spool.report(mine)
+        # A short job may have saved only weights, which are in doubt until its chips are known.
+        launch = None if world.has_sent_launch else _launch_for(world, mine)
+        world.spool.report(mine, launch=launch)
 
 
 def report(world: World, chips_counted: int) -> None:

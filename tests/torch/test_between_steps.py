@@ -17,7 +17,7 @@ from torch.distributed.fsdp import fully_shard
 
 from replayaudit.torch.history import feedback
 from tests.torch.logged_jobs import spoil
-from tests.torch.small_jobs import DDP, batch
+from tests.torch.small_jobs import DDP, batch, mlp
 from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
 
 
@@ -89,6 +89,41 @@ def evaluates(me, _, steers):
 @pytest.mark.parametrize(("steers", "steps"), [(False, []), (True, [2, 3, 4, 5])])
 def test_an_evaluation_keeps_the_doubt_only_if_a_scheduler_may_go_by_it(tmp_path, steers, steps):
     assert doubted(looked_back(tmp_path, evaluates, steers)) == steps
+
+
+def evaluates_its_shards(me, _):
+    """FSDP2 leaves the root's weights gathered."""
+    model = mlp()
+    fully_shard(model[0])
+    optimizer = torch.optim.AdamW(fully_shard(model).parameters())
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        with torch.no_grad():
+            print(step in (3, 6) and model(rows).sum().item())
+
+
+def test_the_step_after_an_evaluation_of_a_sharded_model_is_cleared(tmp_path):
+    assert doubted(looked_back(tmp_path, evaluates_its_shards)) == []
+
+
+def goes_by_all_norms(me, faults):
+    spoil(faults)
+    model = DDP(nn.Linear(32, 32))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for rows in me.steps(model, optimizer, STEPS, **LOGGED):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        norm = nn.utils.clip_grad_norm_(model.parameters(), 100.0, foreach=False)
+        optimizer.step()
+        optimizer.zero_grad()
+        dist.all_reduce(total := torch.tensor(norm.item()))
+        optimizer.param_groups[0]["lr"] = 0.1 / (1 + total.item())
+
+
+def test_a_wrong_norm_that_clipping_gives_the_script_keeps_the_doubt(tmp_path):
+    faults = [("h1", "aten::linalg_vector_norm", 4)]
+    assert doubted(looked_back(tmp_path, goes_by_all_norms, faults=faults)) == [4, 5]
 
 
 def goes_by_a_model(me, _):
@@ -214,6 +249,7 @@ STEERS = [
     "group['lr'] = v.item()",
     "x = v.item()\nfor group in optimizer.param_groups: group['lr'] *= x",
     "scheduler.step(v.item())",
+    "v.item() > best and scheduler.step()",
     "sampler.weights = [v.item()]",
     "if v.item() > best: scheduler.step()",
     "for rows in data:\n    if v.item() > best: continue\n    train(rows)",

@@ -36,7 +36,7 @@ from replayaudit.torch.kernels.fingerprint import (
     local,
     tensors_in,
 )
-from replayaudit.torch.state.training import State
+from replayaudit.torch.state.training import State, resolved
 
 #: Under this, a step's record has the `Work` before its gradient, and its update's has that after.
 KEY = "between steps"
@@ -55,6 +55,7 @@ _ON_THE_WAY = _TORCH, __file__, *(_AUDIT + each for each in _WRAPPERS)
 _UPDATING = re.compile(
     r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/grad_scaler)|/core/optimizer/"
 )
+_TOTAL_NORM = "aten.stack.default", "aten.linalg_vector_norm.default"
 _UNREPLAYED = "work between steps that is too large to replay"
 
 
@@ -91,23 +92,26 @@ class Work:
     #: Whether values that are not replayed have gone to Python, and to other ranks.
     has_read: bool = False
     has_shared: bool = False
+    #: The fingerprints of the norms that clipping has given the script, which may pass them on.
+    norms: list[Fingerprint] = field(default_factory=list)
 
     def add(self, other: "Work") -> None:
-        self.calls += other.calls
+        self.calls, self.norms = self.calls + other.calls, self.norms + other.norms
         self.doubt = self.doubt or other.doubt
         self.has_read |= other.has_read
         self.has_shared |= other.has_shared
 
     def packed(self) -> list[Any]:
         """For JSON, in the order of the fields. It waits for the device."""
-        return [[each.packed() for each in self.calls], self.doubt, self.has_read, self.has_shared]
+        calls, norms = [each.packed() for each in self.calls], resolved(list(self.norms))
+        return [calls, self.doubt, self.has_read, self.has_shared, list(map(int, norms))]
 
 
 class BetweenSteps:
     def __init__(self, state: State, overrides: Overrides) -> None:
         self._state, self._overrides, self._thread = state, overrides, 0
         self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
-        self._work, self._graphs = Work(), 0
+        self._work, self._graphs, self._last = Work(), 0, ""
         #: Whether values that are not replayed have ever gone to other ranks.
         self._has_shared = False
         self._callers = feedback.Callers.of(list(_frames()))
@@ -170,7 +174,10 @@ class BetweenSteps:
         origin, kept = _Origin(), None
         with self._guarded(), internals.unwatched():
             origin, kept = self._before(call)
-        result = run()
+        result, last, self._last = run(), self._last, call.operator.name
+        if (last, self._last) == _TOTAL_NORM and _asker() == "update":
+            with self._guarded(), internals.unwatched():
+                self._work.norms += fingerprints([result])
         if any(origin):
             with self._guarded(), internals.unwatched():
                 self._after(call, result, origin, kept)

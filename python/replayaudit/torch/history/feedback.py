@@ -249,8 +249,11 @@ class _Flow:
                 self._raise(parent)
             case ast.expr() | ast.keyword():
                 self._then(self._reach, parent)
-                if isinstance(parent, ast.IfExp | ast.BoolOp):
+                if isinstance(parent, ast.IfExp) and node is parent.test:
                     self._then(self._decide, parent)
+                elif isinstance(parent, ast.BoolOp):
+                    later = parent.values[parent.values.index(node) + 1 :]
+                    self._decide(ast.Tuple(later))
             case _:
                 self._steers(node)
 

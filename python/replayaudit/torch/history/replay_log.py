@@ -21,11 +21,13 @@ import torch
 from google.protobuf import json_format
 from torch import Tensor
 from torch.amp.grad_scaler import GradScaler
+from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import LogState, Stretch
 from replayaudit.group.world import World
 from replayaudit.replayer_pb2 import LoggedAttempt
+from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
@@ -113,6 +115,7 @@ class ReplayLog:
         self._runner, self._held, self._setup = runner, held, setup
         self._attributes = Attributes(state.modules, buffers_travel=True)
         self._variables = ScriptVariables(state)
+        self._sharded = [each for each in state.modules if isinstance(each, FSDPModule)]
         self._between_steps = BetweenSteps(state, runner.overrides)
         #: What the script has computed since the last gradient, and whether the next has begun.
         self._between, self._is_in_gradient = Work(), False
@@ -171,6 +174,7 @@ class ReplayLog:
                 "carries gradients": state.pending,
                 "recomputation": self._runner.recomputation.pack(),
                 "micro-batches": [],
+                "gathered": [at for at, each in enumerate(self._sharded) if _is_gathered(each)],
                 KEY: before,
             }
             gradient.on_add = partial(self._add, step, weakref.proxy(gradient))
@@ -489,6 +493,11 @@ def scalers_of(state: State) -> list[GradScaler]:
 
 def _gathers_weights_late(module: Any) -> bool:
     return bool(getattr(getattr(module, "ddp_config", None), "overlap_param_gather", False))
+
+
+def _is_gathered(module: Any) -> bool:
+    """As FSDP2 leaves a root after an evaluation."""
+    return any(each.is_unsharded for each in internals.fsdp_groups(module))
 
 
 def _scale(scaler: GradScaler, step: _Step) -> int | float:

@@ -17,6 +17,9 @@ _GO_BY_SCORES = "ReduceLROnPlateau", "GreedyLR"
 def check_work_around(log: AttemptLog, rank: int, step: int) -> None:
     """Raises LogError unless another host gets all of it that training has used."""
     work = _logged(log, rank, step)
+    twin = log.update(rank, step).get("twin")  # Without one, the update's replay has the norms.
+    if work.norms and twin is not None and not {*work.norms} <= {*_logged(log, twin, step).norms}:
+        work.add(Work(doubt=f"a norm of the gradients that rank {twin} did not get"))
     if work.has_shared and rank:  # Scripts often have rank 0 decide for all.
         work.add(Work([], (first := _logged(log, 0, step)).doubt, first.has_read))
     if work.has_read and not work.doubt and _has_a_plateau_scheduler():

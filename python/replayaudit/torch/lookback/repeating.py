@@ -147,7 +147,11 @@ class Repeater:
         is_first = (record.rank, step) == (self._pose.rank, 1)  # A control need only match.
         if is_first and (weight := self._setting.wrong_first_weight(record)):
             unvouched = f"a first weight that the script does not make here: {weight}"
-        answering = Answering(self._pose, state, self._weights, shards, record, keeps_buckets)
+        answerer = partial(Answering, self._pose, state, self._weights, shards, record)
+        if details.get("gathered"):
+            with runner.watching(step, "replay", partial(answerer(False).on_call, _run)):
+                self._setting.gather(record)
+        answering = answerer(keeps_buckets)
         runner.transcribe, self._looked_at = lambda: answering, []
         self.is_rerun, self.unlogged = details["is rerun"], ""
         self._gradient = gradient = Gradient(state, held, step, wary=True)
@@ -213,6 +217,10 @@ class Repeater:
     def _without_timers(self, outcome: Outcome, replay: _Replay) -> Outcome:
         timers = self._timers - replay.tensors
         return outcome._replace(left={n: v for n, v in outcome.left.items() if n not in timers})
+
+
+def _run(_: Any, run: Callable[..., Any], args: Any, kwargs: dict[str, Any]) -> Any:
+    return run(*args, **kwargs)
 
 
 def _timers_in(replays: list[_Replay]) -> set[str]:

@@ -108,6 +108,11 @@ class Setting:
         )
         self._set_variables(self.script, vouched)
 
+    def gather(self, record: Record) -> None:
+        """For the modules whose weights were gathered already as that step began."""
+        for place in record.details.get("gathered", ()):
+            self._sharded[place].unshard()
+
     def begin_micro_batch(self, vouched: Vouched, logged: dict[str, Any], like: Batch) -> Any:
         """Returns its arguments."""
         assert self.script
