@@ -138,12 +138,15 @@ def read_distributed(path: Path) -> dict[str, Any]:
     def entry_at(key: str, offsets: Sequence[int]) -> Any:
         place = places[key, tuple(offsets)]
         with open(path / Path(place.relative_path).name, "rb") as file:
-            file.seek(place.offset)
-            data = io.BytesIO(file.read(place.length))
-        return load(data, map_location="cpu")
+            return load_part(file, place.offset, place.length)
 
     def part(key: str, offsets: list[int], sizes: list[int]) -> Tensor:
         entry, filled = metadata.state_dict_metadata[key], 0
+        if any((list(c.offsets), list(c.sizes)) == (offsets, sizes) for c in entry.chunks):
+            whole, wanted = entry_at(key, offsets), (entry.properties.dtype, sizes)
+            is_dense = type(whole) is Tensor and whole.layout == torch.strided
+            if is_dense and (whole.dtype, list(whole.shape)) == wanted:
+                return cast(Tensor, whole.detach().contiguous())
         values = torch.empty(sizes, dtype=entry.properties.dtype, device="cpu")
         for chunk in entry.chunks:
             if shared := overlap(offsets, sizes, chunk):
