@@ -117,6 +117,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Restarting on other ranks, and proving it in stretches](restarting-on-other-ranks.md) |
 | | [Replaying updates](replaying-updates.md) |
 | | [Changes, build by build, up to 0.4.0.dev8](changes-build-by-build.md) |
+| | [What a step pays for](what-a-step-pays-for.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |

@@ -40,6 +40,13 @@ func TestAJobThatAllowsItGoesOnWithFewerHosts(t *testing.T) {
 	}
 }
 
+func TestAJobShrinksThoughTheLastAskForHostsFails(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 1).asking("[ -e asked ] && exit 1; touch asked; echo h0 h1 h2", "--need 4 --need-at-least 3 --hosts-wait 5s", notesItsHosts)
+	fixture.Must(t, s.Start())
+	s.await("starts", "on h0,h1,h2")
+}
+
 func TestSizesThatNoJobCouldHaveAreRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -99,8 +99,15 @@ func (c Config) awaitHosts(ctx context.Context, former []string) (good, recalled
 	if err != nil {
 		return nil, nil, err
 	}
+	var lastListed []string
 	for began, pause := time.Now(), retryPause; ; pause = min(2*pause, longestAskingPause) {
 		listed, problem := c.askForHosts(ctx, "job", c.Need, nil)
+		left := c.HostsWait - time.Since(began)
+		if problem == nil {
+			lastListed = slices.Clone(listed)
+		} else if left <= 0 && len(lastListed) > 0 { // One failure at the end does not undo that answer.
+			listed, problem = lastListed, nil
+		}
 		if problem == nil {
 			isListed := setOf(listed)
 			isGone := func(host string) bool { return !isListed[host] }
@@ -114,7 +121,6 @@ func (c Config) awaitHosts(ctx context.Context, former []string) (good, recalled
 				return nil, nil, problem
 			}
 		}
-		left := c.HostsWait - time.Since(began)
 		switch {
 		case problem == nil && (len(good) >= c.Need || left <= 0):
 			return good, recalled, nil

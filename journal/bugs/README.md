@@ -174,6 +174,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A framework's job on one misreading host marked every checkpoint as damaged](a-lone-reader-condemns-a-frameworks-checkpoints.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](frameworks-proof-gives-back-what-it-passes.md)
 - [A framework's restart took a read error for absence](a-frameworks-restart-takes-a-read-error-for-absence.md)
+- [A framework's script that just exited left its last update unchecked](a-silent-exit-leaves-the-last-update-unchecked.md)
 - [A frozen network that was built in `on_fit_start` tainted a healthy Lightning job](a-late-frozen-network-taints.md)
 - [A full disk under the ledger paged nobody](a-full-ledger-disk-pages-nobody.md)
 - [A full folder killed rank 0 of a job that repairs, and left the others waiting](full-folder-ends-a-job-that-repairs.md)

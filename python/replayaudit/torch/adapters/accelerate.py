@@ -31,8 +31,9 @@ from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 
 from replayaudit.paths import url_among
 from replayaudit.record import checkpoint
+from replayaudit.record.files import is_there, write_file
 from replayaudit.torch import adapters, internals
-from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
@@ -42,7 +43,7 @@ from replayaudit.torch.state.formats import read_distributed, read_torch
 from replayaudit.torch.step_audit import StepAudit
 
 #: The accelerator's methods that `AuditedAccelerator` wraps, in methods of the same names.
-_WRAPPED = "backward", "no_sync", "load_state", "save_state", "end_training"
+_WRAPPED = "backward", "no_sync", "load_state", "save_state", "free_memory", "end_training"
 _OTHERS = "MEGATRON_LM", "XLA"
 _STATE = methodcaller("state_dict")
 _NO_FOLDER = (
@@ -100,7 +101,8 @@ class AuditedAccelerator(Framework):
     """Wraps one accelerator. Each wrapper gets the original method as its first argument."""
 
     audit: FrameworkAudit
-    verifiable = True
+    #: Its own is loaded too early: a loader's iterator then draws from it.
+    verifiable, saves_random_state = True, False
     compared_files = (
         *("model*.safetensors", "pytorch_model*.bin", "optimizer*.bin", "scheduler*.bin"),
         *("scaler.pt", "dl_state_dict*.bin", "random_states_*.pkl", "custom_checkpoint_*.pkl"),
@@ -112,7 +114,9 @@ class AuditedAccelerator(Framework):
         self.rank_0_writes = not accelerator.is_fsdp2
         self._models, self._optimizers = list[Any](), list[Any]()
         self._stage = "not started"  # then "between steps", "gradient" and "update"
-        self._loaded_step, self._holds_back = 0, False
+        self._loaded_step, self._holds_back, self._has_backward = 0, False, False
+        #: PyTorch's random state as it was loaded, until the first step.
+        self._loaded_draws: torch.Tensor | None = None
         #: The optimizers that have yet to step in this update.
         self._to_step: list[Any] = []
         self._patches = contextlib.ExitStack()
@@ -194,6 +198,7 @@ class AuditedAccelerator(Framework):
     def begin_micro_batch(self, *batch: Any) -> None:
         if self._audits():
             self._start()
+            self._undo_new_iterator()
             self._end_step()  # The script may have skipped the update, to add to its gradients.
             if self._stage == "between steps":
                 self.audit.begin_step()
@@ -204,6 +209,7 @@ class AuditedAccelerator(Framework):
         if self._stage != "gradient":
             self._start()
             self.audit.refuse(_NO_FORWARD)
+        self._has_backward = True
         backward(*args, **kwargs)
         if self._accelerator.sync_gradients and not self._holds_back:
             self._end_gradient()
@@ -238,14 +244,14 @@ class AuditedAccelerator(Framework):
             self.audit.refuse(f"have the script load {path or 'nothing'}, and not {asked}")
         self.audit.refuse("" if path else "to start again, the script must not load a state")
         load(str(path) if path else input_dir, *args, **kwargs)
+        self._loaded_draws = torch.get_rng_state()
         with contextlib.suppress(ValueError):
             self._loaded_step = checkpoint.read_lineage(Path(path or "")).step
 
     def save_state(
         self, save: Callable[..., Any], output_dir: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
-        self._start()
-        self._end_step()
+        self._leave_step()
         if not self.audit.failure and self._saves_alone:
             return save(output_dir, *args, **kwargs)
         path, project = output_dir, self._accelerator.project_configuration
@@ -253,15 +259,20 @@ class AuditedAccelerator(Framework):
             path = Path(project.project_dir, "checkpoints", f"checkpoint_{project.iteration}")
         self.audit.refuse(url_among(output_dir=path))
         sparing = SimpleNamespace(**vars(shutil) | {"rmtree": self._delete_unless_protected})
-        with self.audit.saving(path), mock.patch.object(_module(), "shutil", sparing):
+        with self.audit.saving(path) as pending, mock.patch.object(_module(), "shutil", sparing):
             if not self.audit.verifying:
+                self._note_epoch(pending)
                 return save(output_dir, *args, **kwargs)
         project.iteration += 1
         return Path(path)
 
+    def free_memory(self, free: Callable[..., Any], *objects: Any) -> Any:
+        """What the script prepares next is another training."""
+        self.end_training(lambda: delattr(self._accelerator, "replayaudit"))
+        return free(*objects)
+
     def end_training(self, end: Callable[[], None]) -> None:
-        self._start()
-        self._end_step()
+        self._leave_step()
         if self._stage == "between steps":  # Or the script has left gradients that it never used.
             self.audit.finish()
         self.audit.close()
@@ -339,6 +350,23 @@ class AuditedAccelerator(Framework):
             self._stage = "between steps"
             self.audit.start(self._models, self._optimizers, self._loaded_step)
 
+    def _note_epoch(self, saved: Pending) -> None:
+        """Notes a save in the middle of an epoch."""
+        state = self._accelerator.gradient_state
+        is_within = state.in_dataloader and not state.end_of_dataloader
+        if is_within and self._accelerator.is_main_process and not self.audit.failure:
+            with contextlib.suppress(OSError):
+                (note := self.audit.note_on_loader(saved)).parent.mkdir(parents=True, exist_ok=True)
+                write_file(note, b"")
+
+    def _undo_new_iterator(self) -> None:
+        """A restart in mid-epoch makes one, and so draws a seed that an unbroken job does not."""
+        loaded, self._loaded_draws, audit = self._loaded_draws, None, self.audit
+        if loaded is not None and not (audit.failure or audit.restart_is_the_frameworks):
+            is_first = self._accelerator.is_main_process
+            if audit.any_rank(is_first and is_there(audit.note_on_loader())):
+                torch.set_rng_state(loaded)
+
     def _end_gradient(self) -> None:
         if self._stage == "gradient":
             self._stage, self._to_step = "update", list(self._optimizers)
@@ -346,8 +374,18 @@ class AuditedAccelerator(Framework):
 
     def _end_step(self) -> None:
         if self._stage == "update":
-            self._stage = "between steps"
+            self._stage, self._has_backward = "between steps", False
             self.audit.end_step()
+
+    def _leave_step(self) -> None:
+        """An evaluation in training mode has begun a step too, which has no backward pass."""
+        self._start()
+        weights = (each for model in self._models for each in model.parameters())
+        if self._stage == "gradient" and not self._has_backward:
+            has_gradients = any(each.grad is not None for each in weights)
+            if not self.audit.any_rank(has_gradients):
+                self._end_gradient()
+        self._end_step()
 
     def _lists_the_model(self) -> bool:
         """Under DDP the replicas are known to be equal, so two suffice."""

@@ -56,6 +56,7 @@ class AuditedTitan(Framework):
     as their first argument.
     """
 
+    may_end_unannounced = False
     verifiable, reads_in_background, saves_random_state = True, True, False
     compared_files = ".metadata", "*.distcp"
 

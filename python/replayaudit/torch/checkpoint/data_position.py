@@ -1,8 +1,8 @@
 """Checks that a restart's first batch is the one that followed its checkpoint before.
 
 If the earlier run ended before it drew that batch, all that can be noticed is a return to the run's
-very first batch. Rank 0 keeps the notes, as batches/CHECKPOINT/0: the number of ranks, and then the
-fingerprint of each one's batch.
+very first batch. Rank 0 keeps the notes, as batches/CHECKPOINT/0. It has a line for each number of
+ranks that has started there: that number, and then the fingerprint of each rank's batch.
 """
 
 import contextlib
@@ -94,10 +94,12 @@ class DataPosition:
 
     def _write(self, names: set[str], batches: list[int]) -> str:
         """A failure is no problem: a restart then has less to check."""
-        for path in (self._path(name, 0) for name in names):
+        for name in names:
             with contextlib.suppress(OSError):
-                path.parent.mkdir(parents=True, exist_ok=True)
-                write_file(path, " ".join(map(str, [len(batches), *batches])).encode(), sync=False)
+                lines = self._lines(name, 0) | {len(batches): batches}
+                text = "\n".join(" ".join(map(str, [n, *each])) for n, each in lines.items())
+                (path := self._path(name, 0)).parent.mkdir(parents=True, exist_ok=True)
+                write_file(path, text.encode(), sync=False)
         return ""
 
     def _read(self, name: str) -> dict[int, int]:
@@ -110,10 +112,13 @@ class DataPosition:
         return dict(enumerate(batches)) if len(batches) == size else {}
 
     def _read_file(self, name: str, rank: int) -> list[int]:
+        return self._lines(name, rank).get(self._world.group.size, [])
+
+    def _lines(self, name: str, rank: int) -> dict[int, list[int]]:
         with contextlib.suppress(FileNotFoundError, ValueError):
-            ranks, *batches = map(int, packs.read(self._path(name, rank)).split())
-            return batches if ranks == self._world.group.size else []
-        return []
+            lines = (map(int, e.split()) for e in packs.read(self._path(name, rank)).splitlines())
+            return {ranks: batches for ranks, *batches in lines}
+        return {}
 
     def _path(self, name: str, rank: int) -> Path:
         return self._world.folder.path / "batches" / name / str(rank)

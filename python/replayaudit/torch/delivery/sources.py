@@ -1,11 +1,14 @@
 """Finds the model in each kind of checkpoint."""
 
 import dataclasses
+import fnmatch
 import json
-from collections.abc import Callable, Mapping, Sequence
+import re
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path, PosixPath
 
+from safetensors.torch import load_file
 from torch import Tensor
 
 from replayaudit.torch.checkpoint import ownership
@@ -59,6 +62,8 @@ def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> M
         raise UnknownLayoutError("it is not a PyTorch job's")
     if not files:
         weights = _of_loop(path)
+    elif "random_states_0.pkl" in files:
+        weights = _of_accelerate(path, files.keys())
     elif path.is_file():
         weights = _of_lightning(path)
     elif ".metadata" in files and files.keys().isdisjoint(("common.pt", "metadata.json")):
@@ -94,6 +99,20 @@ def _of_loop(path: Path) -> Weights:
 def _of_lightning(path: Path) -> Weights:
     mapped = formats.read_torch(path, [PosixPath]).get("state_dict", {})
     return {name: each.clone for name, each in mapped.items() if isinstance(each, Tensor)}
+
+
+def _of_accelerate(path: Path, files: Collection[str]) -> Weights:
+    if any(re.match(r"(pytorch_)?model(_fsdp)?_1\b", name) for name in files):
+        raise UnknownLayoutError("it holds several models")
+    if f"{_TRAINERS_SHARDS}/.metadata" in files:
+        return _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
+    if "model.safetensors" in files:
+        saved = load_file(path / "model.safetensors")
+    elif whole := fnmatch.filter(files, "pytorch_model*.bin"):
+        saved = formats.read_torch(path / whole[0])
+    else:
+        raise UnknownLayoutError("it holds no model")
+    return {name: each.clone for name, each in saved.items() if isinstance(each, Tensor)}
 
 
 def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -> Model:

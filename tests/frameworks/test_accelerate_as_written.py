@@ -1,0 +1,69 @@
+"""Loops on Accelerate, with what the stock examples have and ours lacks."""
+
+import json
+import os
+import subprocess
+import sys
+
+from safetensors.torch import load_file
+from transformers import LlamaForCausalLM
+
+from tests.frameworks.test_accelerate import SCRIPT, errors
+from tests.support.framework_jobs import Job, edited, fault
+
+FAULTY = """
+import os, sys
+from pathlib import Path
+from replayaudit import launch
+from replayaudit.standin.torch_injector import TorchInjector
+host = "h" + os.environ["RANK"]
+injector = TorchInjector(Path(sys.argv[1]), host, emit=lambda **_: print("STRUCK"))
+launch.main(sys.argv[2:], inner_mode=injector.working)
+"""
+
+
+def run_to_its_exit(tmp_path, service, edits, *faults):
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"corruptions": faults}))
+    (faulty := tmp_path / "faulty.py").write_text(FAULTY)
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits))
+    torchrun = "-m torch.distributed.run --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:0 "
+    torchrun += "--local-addr 127.0.0.1 --nproc-per-node 3"
+    env = os.environ | job.env | {"GLOO_SOCKET_IFNAME": "lo"}
+    command = [sys.executable, *torchrun.split(), faulty, plan, job.script, tmp_path / "out"]
+    return subprocess.run(command, env=env, capture_output=True, text=True)
+
+
+def test_a_wrong_last_update_fails_a_script_that_never_calls_end_training(tmp_path, service):
+    export = "accelerator.is_main_process and model.module.save_pretrained(sys.argv[1] + '/final')"
+    edits = {"accelerator.end_training()": export, "STEPS:": "5:"}
+    wrong = fault(5, "h0", output="any", buffer="sqrt", bits=[22], on_recompute="identical")
+    done = run_to_its_exit(tmp_path, service, edits, wrong)
+    assert "STRUCK" in done.stdout
+    assert done.returncode and "differs from its replicas" in done.stderr, done.stderr
+
+
+def test_a_script_that_evaluates_in_training_mode_and_just_exits_is_delivered(tmp_path, service):
+    edits = {"accelerator.end_training()": "", "STEPS:": "3:"}
+    edits["accelerator.save_state()"] = "model(tokens), accelerator.save_state()"
+    done = run_to_its_exit(tmp_path, service, edits)
+    assert done.returncode == 0, done.stderr
+    service.catch_up(tmp_path / "spools")
+    given = service.command("deliver", tmp_path / "out", tmp_path / "m", "--accept", "screened")
+    assert given.returncode == 0, given.stderr
+    saved = load_file(tmp_path / "out/checkpoints/checkpoint_3/model.safetensors")
+    loaded = LlamaForCausalLM.from_pretrained(tmp_path / "m").state_dict()
+    assert saved and all(each.equal(loaded[name]) for name, each in saved.items())
+
+
+def test_a_restarted_loop_with_dropout_and_a_plain_loader_is_proved(tmp_path, service):
+    edits = {
+        ", generator=torch.Generator()": "",
+        "vocab_size=128": "attention_dropout=0.1, vocab_size=128",
+        "STEPS:": "int(os.environ.get('STOP', 6)):",
+        "import sys": "import os, sys",
+    }
+    job, out = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2), tmp_path / "out"
+    assert errors(job.train(out, STOP="3")) == errors(job.train(out)) == {""}
+    last = str(out / "checkpoints/checkpoint_6")
+    assert errors(job.train(out, REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}")) == {""}
+    assert job.grades["checkpoint_6"] == "clean"
