@@ -17,7 +17,7 @@ The cases ran at two commits of one morning, before the last fixes below. Those 
 
 - A loop that imports the library only after `init_process_group` crashed its replayers. The campaign's script now imports it first.
 - In TorchTitan a real error was never confirmed, and its steps were done again. We first blamed one of its variables. In fact the audit itself opens PyTorch's library in a replayer's first replay, which counted as a file that the log lacks. A second host starts with just the step in question, so it never agreed.
-- One sound export kept its mark. Its attempt had saved no checkpoint, so the service had not heard of its chips, and other runs had accused some. We infer that cause from the rules. A job whose doubt a proof has ended no longer asks; one that a look back has cleared can still get such a mark.
+- One sound export kept its mark. Its attempt had saved no checkpoint, so the service had not heard of its chips, and other runs had accused some. We infer that cause from the rules. It came twice more in a later campaign, and once kept `status` at 1. A job now sends its chips with its last report, if no checkpoint has.
 - Our own check was wrong in 9 cases. It counted the mark of a wrong export that the rerun had moved aside, where it belongs. Those cases were judged again from their folders, and say so in the results.
 
 ## The time of a restart

@@ -244,12 +244,16 @@ REPORTS = [
     "def show(x, rows): print(x); train(rows)\nshow(v.item(), rows)",
     "def score():\n    loss = v.item()\n    print(loss)\ndef step(loss): loss.backward()\nscore()",
     "assert v.item() < 9",
+    "class Mean:\n    def note(self, x): print(x)\nmean = Mean(); mean.note(v.item())",
+    "if v.item() < best: kept = copy.deepcopy(model.state_dict())",
+    "for _ in audit.steps(1):\n    if v.item() > best: break\n    train(rows)",
 ]
 STEERS = [
     "group['lr'] = v.item()",
     "x = v.item()\nfor group in optimizer.param_groups: group['lr'] *= x",
     "scheduler.step(v.item())",
     "v.item() > best and scheduler.step()",
+    "for rows in data:\n    if v.item() > best: break\n    train(rows)",
     "sampler.weights = [v.item()]",
     "if v.item() > best: scheduler.step()",
     "for rows in data:\n    if v.item() > best: continue\n    train(rows)",
@@ -288,7 +292,12 @@ def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
 
     (path := tmp_path / "script.py").write_text(script)
     names = dict.fromkeys(("scheduler", "torch", "math", "logger"), Anything())
-    names |= {"v": SimpleNamespace(item=read), "data": [0], "Sampler": list}
+    names |= {
+        "v": SimpleNamespace(item=read),
+        "audit": SimpleNamespace(steps=range),
+        "data": [0],
+        "Sampler": list,
+    }
     with pytest.raises(ReadError) as raised:
         runpy.run_path(str(path), names)
     assert str(raised.value).startswith("script.py:") == (script in STEERS)

@@ -14,10 +14,10 @@ import re
 import sys
 import tokenize
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from types import CodeType, FrameType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from torch import Tensor
@@ -28,11 +28,12 @@ from replayaudit.torch.replay.script import is_the_scripts
 _HARMLESS = re.compile(
     r"(?!.*(seed|_$|\.backward$|\.step$))("
     r"abs|all|any|bool|dict|enumerate|float|int|isinstance|len|list|max|min|open|range|repr|round"
-    r"|sorted|str|sum|tuple|zip|Path|\w*Error"
+    r"|chr|sorted|str|sum|tuple|zip|Path|\w*Error|\w*Meter|(copy\.)?deepcopy|copy\.copy"
     r"|(math|np|numpy|torch|F|statistics|json|os\.path|shutil|time|wandb|mlflow)\..*"
     r"|(.*\.)?(p?print\w*|_?log|log_\w+|debug|info|warn(ing)?|error|report\w*|write\w*|flush"
     r"|dumps?|save\w*|state_dict|exit|mkdir|makedirs|add_(scalars?|histogram|text|images?)"
-    r"|set_(postfix|description)\w*|barrier|all_reduce|reduce|broadcast|get_rank|get_world_size))"
+    r"|display|(batch_)?decode|set_(postfix|description)\w*"
+    r"|barrier|all_reduce|reduce|broadcast|get_rank|get_world_size))"
 )
 _ADDING = {"append", "appendleft", "extend", "insert", "add", "update", "setdefault"}
 _METHODS = {
@@ -40,12 +41,14 @@ _METHODS = {
     for kind in (Tensor, np.ndarray, dict, list, str, float)
     for name in dir(kind)
     if not name.endswith("_") and name != "backward"
-}
+} | {"reset"}
 _PLAIN_METHODS = {
     *("item", "items", "keys", "values", "get", "mean", "sum", "tolist", "numpy", "cpu", "detach"),
     *("nonzero", "unique", "masked_select", "bincount", "equal", "allclose"),
 }
-_MAKERS = re.compile(r"(.*\.)?(dict|list|set|deque|defaultdict|Counter|zeros|empty|ones|tensor)")
+_MAKERS = re.compile(
+    r"(.*\.)?(dict|list|set|deque|defaultdict|Counter|zeros|empty|ones|tensor|\w*Meter)"
+)
 #: The parameters and attributes by which a framework hands the script what it has read.
 _GIVEN_SCORES = "metrics", "logs"
 _KEPT_SCORES = "log_history", "callback_metrics", "logged_metrics"
@@ -139,6 +142,8 @@ class _Source:
         self.parent: dict[ast.AST, Any] = {}
         self.at: dict[Any, list[ast.AST]] = {}
         self.functions = defaultdict[str, list[Any]](list)
+        #: The names of those that have no base.
+        self.classes = set[str]()
         self._files, self._locals = dict[ast.AST, str](), dict[ast.AST, set[str]]()
         for path in filter(lambda each: Path(each).is_file(), paths):
             with tokenize.open(path) as file:
@@ -179,6 +184,8 @@ class _Source:
             if isinstance(node, ast.expr | ast.stmt):
                 span = path, node.lineno, node.end_lineno, node.col_offset, node.end_col_offset
                 self.at.setdefault(span, []).append(node)
+            if isinstance(node, ast.ClassDef) and not node.bases:
+                self.classes.add(node.name)
             if isinstance(node, _FUNCTIONS):
                 self.functions[node.name].append(node)
                 self._locals[node] = _locals_of(node)
@@ -270,7 +277,11 @@ class _Flow:
                 self._store(node)
             elif isinstance(node, ast.Break | ast.Continue):
                 loops = (n for n in source.above(node) if isinstance(n, ast.For | ast.While))
-                self._then(self._decide, next(loops))
+                loop = next(loops)
+                # To leave the audit's own loop only ends the job.
+                is_the_audits = isinstance(loop, ast.For) and ".steps(" in ast.unparse(loop.iter)
+                if not (is_the_audits and isinstance(node, ast.Break)):
+                    self._then(self._decide, loop)
             elif isinstance(node, ast.Return | ast.Yield):
                 self._then(self._decide, self._return(node))
             elif isinstance(node, ast.Raise | ast.Assert):
@@ -291,6 +302,8 @@ class _Flow:
         name = ast.unparse(call.func)
         last = name.rpartition(".")[2]
         is_own = isinstance(call.func, ast.Name) or name.startswith("self.")
+        if isinstance(call.func, ast.Attribute):
+            is_own |= self._is_only(call.func.value, self._makes_an_own_object)
         if is_own and last in self._source.functions:
             for function in self._source.functions[last]:
                 if not argument:
@@ -328,9 +341,7 @@ class _Flow:
         if not isinstance(container, ast.Name | ast.Attribute):
             self._steers(container)
             return
-        uses = self._source.uses[self._source.variable(container)]
-        values = [self._value_of(each) for each in uses if isinstance(each.ctx, ast.Store)]
-        if not (values and all(map(_makes_a_container, values))):
+        if not self._is_only(container, _makes_a_container):
             self._steers(container)
         self._keep_in(container)
 
@@ -340,6 +351,16 @@ class _Flow:
         if is_public and any(name in _members_named_in(each) for each in self._others):
             self._steers(target)
         self._then(self._mark, variable)
+
+    def _is_only(self, node: ast.AST, fits: Callable[[Any], bool]) -> bool:
+        """Whether it is a variable, and all that is ever assigned to it fits."""
+        is_variable = isinstance(node, ast.Name | ast.Attribute)
+        uses = self._source.uses[self._source.variable(cast(Any, node))] if is_variable else []
+        values = [self._value_of(each) for each in uses if isinstance(each.ctx, ast.Store)]
+        return bool(values) and all(map(fits, values))
+
+    def _makes_an_own_object(self, value: Any) -> bool:
+        return isinstance(value, ast.Call) and ast.unparse(value.func) in self._source.classes
 
     def _value_of(self, target: Any) -> Any:
         """What is assigned to it, or None."""
