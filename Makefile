@@ -345,6 +345,12 @@ scale: all
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 
+# The service's limits at full size: long histories, fifty runs after an outage, and a million chips; see docs/results.md.
+# About 40 minutes on 32 idle cores. For one: make limits ONLY=Fifty
+.PHONY: limits
+limits: all
+	go test -run 'TestLimits.*$(ONLY)' -count 1 -timeout 3h -v ./internal/drill -full
+
 # The one command for a machine with a GPU; see docs/limits.md. Without one it rehearses on the CPU.
 # To use your own PyTorch, run `pip install -e .` beside it: make gpu-check WITH=python3
 .PHONY: gpu-check

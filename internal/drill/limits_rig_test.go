@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
@@ -148,21 +150,17 @@ func (r *rig) ledgerMiB() float64 { return r.metric("replayaudit_ledger_size_byt
 // restartUntil plays each job's history up to so many starts.
 func (r *rig) restartUntil(starts int) {
 	r.service.Prefer(r.leader())
-	var all sync.WaitGroup
+	var all errgroup.Group
 	for _, j := range r.jobs {
-		all.Go(func() {
-			for ; j.starts < starts && !r.Failed(); j.starts++ {
-				var err error
-				if j.slots, err = j.Restart(r.Context(), r.service, j.slots, j.starts+1 == starts); err != nil {
-					r.Error(err)
-				}
+		all.Go(func() (err error) {
+			for ; j.starts < starts && err == nil; j.starts++ {
+				j.slots, err = j.Restart(r.Context(), r.service, j.slots, j.starts+1 == starts)
 			}
 			j.named = starts / synthetic.AccusedEvery
+			return err
 		})
 	}
-	if all.Wait(); r.Failed() {
-		r.FailNow()
-	}
+	fixture.Must(r.T, all.Wait())
 }
 
 // newest asks one node for a run's newest checkpoint. It returns nil if the answer is stale, or none comes.
