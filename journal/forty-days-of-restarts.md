@@ -17,3 +17,8 @@ Three nodes and 4,096 chips, around the 2,000th start, by `perf` on a busy machi
 | System calls | 7% | About 10 ms a start: five appends, each synced on three nodes |
 
 A rejoin copies and hashes 38 MiB, which takes this machine under 0.1 s. It took 3.9 to 4.5 s.
+
+## A question for other machines
+
+The one machine that we had was at a load of 60 to 380 on 32 cores. There three of `make chaos`'s 32 drills missed their time, and fifty runs did not drain at all.
+Is that the system or the starvation, and what are the limits' times? Machines that run nothing else can say. Eight cores each are enough, but for a million chips.

@@ -3,8 +3,6 @@ package agent
 import (
 	"math/rand/v2"
 	"time"
-
-	"github.com/replayaudit/replayaudit/internal/api"
 )
 
 // All hosts of a job write the same report at the same instant, but the service needs only three. So each
@@ -24,6 +22,8 @@ const (
 	maxDoublings         = 4
 	slowCallFactor       = 20
 	maxBackOff           = 8 * time.Second
+	// maxOwnWait bounds a wait that the service has not asked for. The spools drain within about that after an outage.
+	maxOwnWait = 20 * time.Second
 )
 
 // senders is how many hosts send the same record: all of the job's for a report, and 0 for any other.
@@ -39,12 +39,12 @@ func (n senders) spread() time.Duration {
 // delayAfter is delay after so many calls in a row got no answer. A service that cannot answer cannot ask for patience
 // either, and other jobs may be waiting for it too.
 func (n senders) delayAfter(failures int) time.Duration {
-	return rand.N(min(n.spread()<<min(failures, maxDoublings), api.MaxWait) + 1)
+	return rand.N(min(n.spread()<<min(failures, maxDoublings), maxOwnWait) + 1)
 }
 
 // pauseAfter is the least pause after a call that took some time. So the hosts ask less of a service that is slow.
 func (n senders) pauseAfter(took time.Duration) time.Duration {
-	return min(slowCallFactor*took, n.spread()<<maxDoublings, api.MaxWait)
+	return min(slowCallFactor*took, n.spread()<<maxDoublings, maxOwnWait)
 }
 
 // pollInterval is the least time between two calls that only fetch feedback.

@@ -3,8 +3,10 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,4 +80,32 @@ func TestTheHostsOfAJobCallLessAndLessWhileTheServiceIsSilent(t *testing.T) {
 	if late := len(slices.DeleteFunc(times, func(at time.Duration) bool { return at < time.Minute })); late < 328 || late > 6*328 {
 		t.Errorf("in the second minute, 328 hosts make %d calls", late)
 	}
+}
+
+func TestAHostMakesFewRoutineCallsAtOnceAndNoAccusationWaitsForThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var routine, accusing atomic.Int32
+		service, _ := client.New("a.invalid:1") // It is never dialled.
+		service.Wrap(func(int, apiconnect.AuditClient) apiconnect.AuditClient {
+			return node{answer: func(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+				map[bool]*atomic.Int32{true: &accusing, false: &routine}[slices.ContainsFunc(request.Records, api.Accuses)].Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}}
+		})
+		report, _ := proto.Marshal(&pb.Evidence{Body: &pb.Evidence_Report{Report: &pb.Report{}}})
+		claim, _ := proto.Marshal(&pb.Evidence{Body: &pb.Evidence_Claim{Claim: &pb.Claim{}}})
+		var runs []*Memory
+		for i := range 50 {
+			runs = append(runs, NewMemory(fmt.Sprint("run", i), nil, "", service, nil))
+			runs[i].shipper.agent = runs[0].shipper.agent
+			runs[i].Add(1, false, report)
+			go runs[i].Ship(t.Context())
+			time.Sleep(10 * time.Millisecond)
+		}
+		runs[49].Add(0, false, claim)
+		if synctest.Wait(); routine.Load() != routineCalls || accusing.Load() != 1 {
+			t.Errorf("%d routine calls are under way, and %d that accuse", routine.Load(), accusing.Load())
+		}
+	})
 }

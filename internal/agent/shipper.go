@@ -42,7 +42,7 @@ const (
 	firstBatchBytes = 32 << 10
 )
 
-// shipper sends one run's records to the service. Each run has its own, so that no run waits for another.
+// shipper sends one run's records to the service. Each run has its own, so that no run's accusations wait for another.
 type shipper struct {
 	*agent
 	spool outbox
@@ -140,8 +140,9 @@ func (s *shipper) ship(ctx context.Context) {
 		callAt = callAt.Add(maxPollInterval)
 	}
 	for ; s.sleep(ctx, callAt); s.behind.Store(s.hasUnsent()) {
+		done := s.awaitTurn(ctx)
 		err := s.submit(ctx)
-		if ctx.Err() != nil {
+		if done(); ctx.Err() != nil {
 			return
 		}
 		var pause time.Duration
