@@ -30,13 +30,15 @@ import (
 // answers nor refuses.
 const hedgeDelay = 800 * time.Millisecond
 
+const dialTimeout = 3 * time.Second
+
 // Node is NodeAs without TLS.
 func Node(address string) apiconnect.AuditClient { return NodeAs(nil, address) }
 
 // NodeAs returns a client of the one node at address (HOST:PORT), with connections of its own. own is the
 // caller's credential, or nil without TLS.
 func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
-	return nodeThrough(own, address, (&net.Dialer{Timeout: 3 * time.Second}).DialContext)
+	return nodeThrough(own, address, (&net.Dialer{Timeout: dialTimeout}).DialContext)
 }
 
 // Dial makes a connection, as net.Dialer.DialContext does.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net"
 	"net/http"
 
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -23,5 +24,13 @@ func (c *Client) Wrap(wrap func(index int, node apiconnect.AuditClient) apiconne
 		for _, t := range transports {
 			t.CloseIdleConnections()
 		}
+	}
+}
+
+// DialFrom makes calls come from a local address, so that a drill's hosts do not share one address's ports. It must be
+// called before any call is made, and before Wrap.
+func (c *Client) DialFrom(ip net.IP) {
+	for _, node := range c.nodes {
+		node.(connected).transport.DialContext = (&net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: ip}}).DialContext
 	}
 }

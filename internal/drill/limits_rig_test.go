@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -150,11 +151,14 @@ func (r *rig) ledgerMiB() float64 { return r.metric("replayaudit_ledger_size_byt
 // restartUntil plays each job's history up to so many starts.
 func (r *rig) restartUntil(starts int) {
 	r.service.Prefer(r.leader())
+	if *fullSize {
+		defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	}
 	var all errgroup.Group
 	for _, j := range r.jobs {
 		all.Go(func() (err error) {
 			for ; j.starts < starts && err == nil; j.starts++ {
-				j.slots, err = j.Restart(r.Context(), r.service, j.slots, j.starts+1 == starts)
+				j.slots, err = j.Restart(r.Context(), r.service, j.slots)
 			}
 			j.named = starts / synthetic.AccusedEvery
 			return err
@@ -177,11 +181,17 @@ func (r *rig) newest(n *node, j *rigJob) *api.NewestCleanResponse {
 // startHosts gives each job agents, and begins its next start.
 func (r *rig) startHosts() {
 	fixture.Must(r.T, r.startFleet(r.Context()))
+	var all errgroup.Group
 	for _, j := range r.jobs {
-		fixture.Must(r.T, j.Join(j.slots))
-		_, err := j.Step(r.Context())
-		fixture.Must(r.T, err)
+		all.Go(func() error {
+			err := j.Join(j.slots)
+			for step := 0; step < sized(4, 1) && err == nil; step++ {
+				_, err = j.Step(r.Context())
+			}
+			return err
+		})
 	}
+	fixture.Must(r.T, all.Wait())
 }
 
 // read asks about the runs 200 times a second, and about the first far more than the rest, until ctx ends.

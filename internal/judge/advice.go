@@ -21,7 +21,7 @@ type Advice struct {
 func (j *Judge) Advise(sum Doubtful, limit int, noted ...Note) (a Advice) {
 	ds, none := &j.doubts, overlapsOf(nil)
 	differing := overlapsOf(slices.Concat(ds.dissents, ds.inCopies, ds.lookBacks.differed))
-	doubtOf, evenIfClean := j.doubtsGiven(inDoubt{missed: none, open: none, named: none, dissents: differing}), j.doubtsEvenIfClean()
+	doubtOf, evenIfClean := j.doubtsGiven(inDoubt{missed: none, open: none, named: none, dissents: differing}, nil), j.doubtsEvenIfClean()
 	failed := func(c Checkpoint) bool { return doubtOf(&c).Dissent }
 	if a.Failed = failed(sum.Newest); !a.Failed {
 		a.Targets = append(a.Targets, sum.ToProve)

@@ -34,6 +34,7 @@ type caseIndex struct {
 	alarms
 	// opened has when each step's first case was recorded.
 	opened *boundedMap[point, time.Time]
+	memo   *memo[point] // of the first spoiled step
 	// justSpoiled has the steps that the entry being applied has spoiled.
 	justSpoiled []point
 	// forgottenAttempt is the newest attempt that was evicted from spoiled.
@@ -177,7 +178,9 @@ func (ix *caseIndex) spoil(p point) {
 		return
 	}
 	ix.justSpoiled = append(ix.justSpoiled, p)
+	ix.memo.forgetFrom(p.attempt)
 	if attempt, full := ix.spoiled.put(p.attempt, p.step); full {
+		ix.memo.forgetFrom(attempt)
 		ix.forgottenAttempt = max(ix.forgottenAttempt, attempt)
 	}
 }

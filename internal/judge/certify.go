@@ -190,7 +190,7 @@ func (j *Judge) proposeCertificates(p *proposal) {
 	for _, c := range j.checkpoints.pending {
 		candidates = append(candidates, c.Certificate)
 	}
-	spoiled, open, awaited := j.firstSpoiled(certain), j.history.firstAmong(j.firstOpenSteps(), possible), map[uint32]uint32{}
+	spoiled, open, awaited := j.firstSpoiled(), j.history.firstIfAny(j.firstOpenSteps(), possible), map[uint32]uint32{}
 	await := trace(j.history, func(none struct{}, s stretch) struct{} {
 		if s.certainty != unreported {
 			awaited[s.last.attempt] = max(awaited[s.last.attempt], s.last.step)
@@ -235,7 +235,7 @@ func (j *Judge) proposeOverwrites(p *proposal) {
 }
 
 // grade checks a draft or a pending certificate against the cases in its ancestry.
-func (j *Judge) grade(c *pb.Certificate, firstSpoiled, firstOpen *tracer[point]) (grade pb.Grade, reason string) {
+func (j *Judge) grade(c *pb.Certificate, firstSpoiled *tracer[point], firstOpen func(descendant) point) (grade pb.Grade, reason string) {
 	if c.Grade == pb.Grade_tainted {
 		return c.Grade, c.Reason
 	}
@@ -251,7 +251,7 @@ func (j *Judge) grade(c *pb.Certificate, firstSpoiled, firstOpen *tracer[point])
 	if oldest := listed(c)[0].attempt; oldest <= j.cases.forgottenAttempt && j.cases.forgottenAttempt > 0 {
 		return pb.Grade_tainted, fmt.Sprintf("it descends from attempt %d, whose cases are too old to look up", oldest)
 	}
-	if open := firstOpen.of(c); open != (point{}) {
+	if open := firstOpen(c); open != (point{}) {
 		return pb.Grade_pending, fmt.Sprintf("a case about %s is still open", open)
 	}
 	return c.Earned, ""
@@ -259,10 +259,10 @@ func (j *Judge) grade(c *pb.Certificate, firstSpoiled, firstOpen *tracer[point])
 
 // spoiledAncestor returns the first spoiled step that led to the given state, if there is one.
 func (j *Judge) spoiledAncestor(c descendant) (point, bool) {
-	bad := j.firstSpoiled(certain).of(c)
+	bad := j.firstSpoiled().of(c)
 	return bad, bad != point{}
 }
 
-func (j *Judge) firstSpoiled(atLeast certainty) *tracer[point] {
-	return j.history.firstAmong(j.cases.spoiled.values, atLeast)
+func (j *Judge) firstSpoiled() *tracer[point] {
+	return j.history.firstAmong(j.cases.spoiled.values, certain).remembering(&j.memos.spoiled)
 }

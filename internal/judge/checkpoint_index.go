@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -22,6 +23,9 @@ type checkpointIndex struct {
 	// all is ordered by point, oldest first.
 	all     []*Checkpoint
 	pending []*Checkpoint
+	// atPath counts them by path, and listed has those of each grade that keep their lists of files, in order.
+	atPath  map[string]int
+	listed  [pb.Grade_clean + 1][]*Checkpoint
 	ofGrade [pb.Grade_clean + 1]int
 	// forgotten is the newest point that has been evicted. Reports up to it are ignored, so that no
 	// checkpoint is certified twice.
@@ -42,7 +46,7 @@ func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
 	c.ancestors = listed(cert)[:len(cert.Ancestors)]
 	slices.SortFunc(c.ancestors, point.compare)
 	ix.ofGrade[cert.Grade]++
-	defer ix.dropOldFileLists(cert.Grade)
+	defer func() { ix.keepFileList(ix.byKey[key]) }()
 	if cert.Grade != pb.Grade_pending {
 		cert.Files = nil
 	}
@@ -61,8 +65,10 @@ func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
 		later := ix.all[i-1]
 		c.Overwritten = c.Overwritten || later.Path == c.Path && later.State != c.State
 	}
-	for _, earlier := range ix.all[:i] {
-		earlier.Overwritten = earlier.Overwritten || earlier.Path == c.Path && earlier.State != c.State
+	if ix.atPath[c.Path]++; ix.atPath[c.Path] > 1 {
+		for _, earlier := range ix.all[:i] {
+			earlier.Overwritten = earlier.Overwritten || earlier.Path == c.Path && earlier.State != c.State
+		}
 	}
 	ix.byKey[key], ix.all = c, slices.Insert(ix.all, i, c)
 	if cert.Grade == pb.Grade_pending {
@@ -70,22 +76,28 @@ func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
 	}
 }
 
-// dropOldFileLists frees the file lists of a grade's older checkpoints. They can be read from the ledger.
-func (ix *checkpointIndex) dropOldFileLists(grade pb.Grade) {
-	newer := 0
-	for _, c := range slices.Backward(ix.all) {
-		if c.Grade == grade {
-			if newer++; newer > foldersOfEachGrade {
-				c.Folder = nil
-			}
-		}
+// keepFileList frees the file list of the oldest of a grade in return, if need be. That can be read from the ledger.
+func (ix *checkpointIndex) keepFileList(c *Checkpoint) {
+	listed := ix.listed[c.Grade]
+	i := sort.Search(len(listed), func(i int) bool { return pointOf(listed[i]).compare(pointOf(c)) > 0 })
+	if listed = slices.Insert(listed, i, c); len(listed) > foldersOfEachGrade {
+		listed[0].Folder = nil
+		listed = slices.Delete(listed, 0, 1)
 	}
+	ix.listed[c.Grade] = listed
+}
+
+// from returns those at or after a point.
+func (ix *checkpointIndex) from(p point) []*Checkpoint {
+	first, _ := slices.BinarySearchFunc(ix.all, p, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
+	return ix.all[first:]
 }
 
 // unlist undoes the bookkeeping for a checkpoint's present grade.
 func (ix *checkpointIndex) unlist(c *Checkpoint) {
 	ix.ofGrade[c.Grade]--
-	ix.pending = slices.DeleteFunc(ix.pending, func(other *Checkpoint) bool { return other == c })
+	isIt := func(other *Checkpoint) bool { return other == c }
+	ix.pending, ix.listed[c.Grade] = slices.DeleteFunc(ix.pending, isIt), slices.DeleteFunc(ix.listed[c.Grade], isIt)
 }
 
 // forgetOldCheckpoints needs the checkpoints' Doubt to be up to date. It spares some that are sound while the next of
@@ -128,7 +140,11 @@ func (j *Judge) forgetCheckpoint(i int) {
 	}
 	ix.unlist(c)
 	delete(ix.byKey, keyOfCertificate(c.Certificate))
-	ix.all = slices.Delete(ix.all, i, i+1)
+	copy(ix.all[1:], ix.all[:i]) // It is one of the oldest.
+	ix.all[0], ix.all = nil, ix.all[1:]
+	if ix.atPath[c.Path]--; ix.atPath[c.Path] == 0 {
+		delete(ix.atPath, c.Path)
+	}
 	if p := pointOf(c); p.compare(ix.forgotten) > 0 {
 		ix.forgotten = p
 	}
@@ -141,6 +157,9 @@ func (ix *checkpointIndex) knows(key checkpointKey) bool {
 
 // overwrittenBy returns the checkpoints that o overwrites and that are not yet marked as overwritten.
 func (ix *checkpointIndex) overwrittenBy(o *pb.Overwrite) (victims []*Checkpoint) {
+	if ix.atPath[o.Path] == 0 {
+		return nil
+	}
 	for _, c := range ix.all {
 		if c.Path == o.Path && c.State != o.State && !c.Overwritten && pointOf(c).compare(pointOf(o.By)) < 0 {
 			victims = append(victims, c)

@@ -134,9 +134,8 @@ func (j *Judge) disputeDescendants(e *pb.Entry) {
 	if t := e.GetTaint(); t != nil {
 		cause = "was reported as tainted by " + t.Host
 	}
-	oldest, firstSpoiled := slices.MinFunc(news, point.compare), j.firstSpoiled(certain)
-	first, _ := slices.BinarySearchFunc(j.checkpoints.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
-	for _, c := range j.checkpoints.all[first:] {
+	oldest, firstSpoiled := slices.MinFunc(news, point.compare), j.firstSpoiled()
+	for _, c := range j.checkpoints.from(oldest) {
 		if !j.mayBeJustSpoiled(c, firstSpoiled) {
 			continue
 		}

@@ -31,6 +31,7 @@
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
 //   - history.go traces all that led to a state, beyond the attempts that it lists.
 //   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
+//   - refresh.go says when those doubts are worked out, and memo.go keeps a long history from being traced again.
 //   - dissents.go does the same for steps that a verifier did not confirm.
 //   - launches.go does the same for a chip that any other run names. parts.go stores each launch as a difference,
 //     chip_index.go and chip_set.go number the chips, and stints.go finds the launches that had one.

@@ -55,6 +55,7 @@ type history struct {
 	changedFrom *point
 	// filledGap says that this entry has traced a loose end.
 	filledGap bool
+	memos     *memos
 }
 
 // branch is one attempt.
@@ -103,7 +104,7 @@ func (h *history) learn(c descendant, grade pb.Grade) {
 }
 
 func (h *history) change(from point) {
-	if h.changedFrom == nil || from.compare(*h.changedFrom) < 0 {
+	if h.memos.forgetFrom(from.attempt); h.changedFrom == nil || from.compare(*h.changedFrom) < 0 {
 		h.changedFrom = &from
 	}
 }
@@ -179,7 +180,7 @@ func (s stretch) has(p point) bool {
 
 // tracer answers one question about all that led to a state. It calls add for each stretch, oldest first. It remembers
 // the answers about unlisted attempts, so that a pass over many states walks the tree only once. So it must not
-// outlast a change to the judge.
+// outlast a change to the judge, though its memo may.
 type tracer[T any] struct {
 	*history
 	add func(earlier T, s stretch) T
@@ -187,6 +188,8 @@ type tracer[T any] struct {
 	atStart map[uint32]T
 	// guesses has, by a training's first attempt, the answer if any of its first n attempts may have led to a state.
 	guesses map[uint32][]T
+	// memo, if set, outlasts it.
+	memo *memo[T]
 }
 
 func trace[T any](h *history, add func(earlier T, s stretch) T) *tracer[T] {
@@ -202,31 +205,56 @@ func (t *tracer[T]) of(c descendant) T {
 	return t.add(answer, stretch{after: point{c.GetAttempt(), resumedAt}, last: pointOf(c)})
 }
 
+// ofCertified is of, for a state that the tree has learned. If that has no gaps it agrees with the state's list,
+// which then need not be walked.
+func (t *tracer[T]) ofCertified(c descendant) T {
+	if t.mayHaveGaps() {
+		return t.of(c)
+	}
+	return t.add(t.before(c.GetAttempt(), c.GetFirstAttempt()), stretch{after: t.start(c.GetAttempt()), last: pointOf(c)})
+}
+
 // unlisted returns the answer about the attempts that a state no longer lists, and their last step if that is known.
 func (t *tracer[T]) unlisted(c descendant) (answer T, lastStep uint32) {
 	if !isCutShort(c) {
 		return answer, 0
 	}
-	if t.atStart == nil {
-		t.atStart, t.guesses = map[uint32]T{}, map[uint32][]T{}
-	}
 	oldest := c.GetAncestors()[0].GetAttempt()
+	return t.before(oldest, c.GetFirstAttempt()), t.start(oldest).step
+}
+
+// before returns the answer about the state that an attempt went on from, in training that began with another.
+func (t *tracer[T]) before(attempt, training uint32) (answer T) {
 	var path []uint32
-	attempt := oldest
-	answer, known := t.atStart[attempt]
-	for b := t.attempts[attempt]; !known && b.traced && b.from.attempt > 0; b = t.attempts[attempt] {
+	isGuess := false
+	for {
+		var known bool
+		if answer, known = t.memo.get(attempt); known {
+			break
+		} else if answer, isGuess = t.atStart[attempt]; isGuess { // With a memo, only guesses are kept here.
+			break
+		}
+		b := t.attempts[attempt]
+		if isGuess = !b.traced; isGuess {
+			answer = t.acrossGap(training, attempt)
+		}
+		if isGuess || b.from.attempt == 0 {
+			break
+		}
 		path, attempt = append(path, attempt), b.from.attempt
-		answer, known = t.atStart[attempt]
 	}
-	if !known && !t.attempts[attempt].traced {
-		answer = t.acrossGap(c.GetFirstAttempt(), attempt)
+	if t.atStart == nil && (isGuess || t.memo == nil) {
+		t.atStart = make(map[uint32]T, len(path))
 	}
 	for _, attempt := range slices.Backward(path) {
 		from := t.attempts[attempt].from
-		answer = t.add(answer, stretch{after: t.start(from.attempt), last: from})
-		t.atStart[attempt] = answer
+		if answer = t.add(answer, stretch{after: t.start(from.attempt), last: from}); isGuess || t.memo == nil {
+			t.atStart[attempt] = answer
+		} else {
+			t.memo.put(attempt, answer)
+		}
 	}
-	return answer, t.start(oldest).step
+	return answer
 }
 
 // start returns the point after which an attempt's own steps begin, as far as that is known.
@@ -266,6 +294,9 @@ func (t *tracer[T]) acrossGap(training, attempt uint32) T {
 		// A job that restarts from a state which it knew to be tainted says so itself.
 		answers = append(answers, t.add(answer, stretch{t.start(earlier[i]), point{earlier[i], b.untainted}, possible}))
 	}
+	if t.guesses == nil {
+		t.guesses = map[uint32][]T{}
+	}
 	t.guesses[since] = answers
 	return gapBefore(answers[n], n, attempt, training)
 }
@@ -299,6 +330,14 @@ func (h *history) firstAmong(steps map[uint32]uint32, atLeast certainty) *tracer
 		}
 		return found
 	})
+}
+
+// firstIfAny is firstAmong, but walks nothing if there are no steps.
+func (h *history) firstIfAny(steps map[uint32]uint32, atLeast certainty) func(descendant) point {
+	if len(steps) == 0 {
+		return func(descendant) point { return point{} }
+	}
+	return h.firstAmong(steps, atLeast).of
 }
 
 // firstInGaps traces the oldest of some wrong steps that may have led to a state, even by way of unreported attempts.

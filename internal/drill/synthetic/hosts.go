@@ -6,9 +6,12 @@ import (
 	"encoding/gob"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -203,6 +206,10 @@ func (p *hosts) create(o *command, key hostKey) (err error) {
 	service, err := client.NewAs(own, strings.Join(addresses, ","))
 	if err != nil {
 		return err
+	}
+	// From one address, the search for a free port takes most of the time of ten thousand hosts.
+	if n := crc32.ChecksumIEEE([]byte(netName)); runtime.GOOS == "linux" && strings.HasPrefix(addresses[0], "127.") {
+		service.DialFrom(net.IPv4(127, 1, byte(n>>8), 1+byte(n%254)))
 	}
 	hangUp := service.Wrap(func(i int, node apiconnect.AuditClient) apiconnect.AuditClient {
 		return link{node, p, uplink, o.Nodes[i].Name}

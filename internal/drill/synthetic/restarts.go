@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -23,19 +28,38 @@ const (
 // Restart plays one more start as fast as the service takes it, with no agents. The job saves a checkpoint, may have a
 // chip accused and repaired, and loses a host for a spare. It returns the hosts of the next start.
 //
-// Of the hosts' reports it sends only those that could tell the ledger something, in the order in which agents would.
-// Only if keep is set does the checkpoint get files.
-func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int, keep bool) (next []int, err error) {
-	var calls [][][]byte
+// Of the hosts' reports it sends only the first with each part of the list of chips, in the order in which agents would.
+func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) (next []int, err error) {
+	var calls []func() [][]byte
 	j.direct = func(hosts []int, chip int, e *pb.Evidence) {
-		o, records := command{Run: j.ID, Chip: chip, Record: encode(e), ListingSlots: listingSlots(e)}, [][]byte{}
-		for _, host := range hosts {
-			pieces, _ := o.recordOf(host, j.launch)
-			records = append(records, slices.Concat(pieces...))
+		o := command{Run: j.ID, Chip: chip, Record: encode(e), ListingSlots: listingSlots(e)}
+		for some := range slices.Chunk(hosts, reportsPerCall) {
+			calls = append(calls, func() (records [][]byte) {
+				for _, host := range some {
+					pieces, _ := o.recordOf(host, j.launch)
+					records = append(records, slices.Concat(pieces...))
+				}
+				return records
+			})
 		}
-		calls = append(calls, records)
 	}
 	defer func() { j.direct = nil }()
+	// send makes the calls side by side. A record that is held stays with the judge, so only the last need settle.
+	send := func(mustSettle bool) {
+		var all errgroup.Group
+		for _, records := range calls {
+			all.Go(func() error {
+				request := &api.SubmitRequest{Run: j.fullName, Membership: j.membership, Records: records()}
+				if !mustSettle {
+					if _, err := client.Call(ctx, service, apiconnect.AuditClient.Submit, request); err == nil {
+						return nil
+					}
+				}
+				return settle(ctx, service, request)
+			})
+		}
+		calls, err = nil, cmp.Or(err, all.Wait())
+	}
 	if j.lineage == nil {
 		j.lineage = j.startLineage()
 	}
@@ -43,30 +67,38 @@ func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int, 
 	j.beginAttempt()
 	beating := j.slots[:min(len(slots), heartbeatHosts)]
 	j.spool(beating, 0, j.report(nil))
+	send(false)
 	j.advance(j.step()+j.checkpointEvery(), false)
-	saved, err := j.save(keep)
-	if err != nil {
-		return nil, err
+	saved, unsaved := j.save(true)
+	if unsaved != nil {
+		return nil, unsaved
 	}
 	report, hosts := j.report(saved), j.hostsWithNews(len(beating))
 	j.spool(hosts[:reporters], 0, report)
-	for some := range slices.Chunk(hosts[reporters:], reportsPerCall) {
-		j.spool(some, 0, report)
+	send(len(hosts) == reporters)
+	if rest := hosts[reporters:]; len(rest) > 0 {
+		j.spool(rest[1:], 0, report)
+		send(false)
+		j.spool(rest[:1], 0, report)
+		send(true)
 	}
 	slot := heartbeatHosts + j.rng.IntN(len(slots)-heartbeatHosts)
 	isNamed, isSuspect := j.attempts%AccusedEvery == 0, j.attempts%AccusedEvery == AccusedEvery/2
 	if isNamed || isSuspect {
 		j.accuse(chip{slots[slot], 0}, isNamed)
+		if send(true); err == nil {
+			err = repair(ctx, service, chip{slots[slot], 0}.of(j.ID).Serial)
+		}
 	}
-	if err = j.deliver(ctx, service, calls); err == nil && (isNamed || isSuspect) {
-		err = repair(ctx, service, chip{slots[slot], 0}.of(j.ID).Serial)
+	for ; len(j.onDisk) > j.checkpointsKept(); j.onDisk = j.onDisk[1:] {
+		err = cmp.Or(err, os.RemoveAll(j.onDisk[0].path))
 	}
 	next = slices.Clone(slots)
 	next[slot] = j.Hosts + int(j.attempts) - 1
 	return next, err
 }
 
-// hostsWithNews draws the order of the hosts' reports, and keeps the first few, and each that lists a chip for the first time.
+// hostsWithNews draws the order of the hosts' reports, and keeps the first few, and the first with each part.
 func (j *Job) hostsWithNews(heardSlots int) (hosts []int) {
 	parts := len(j.launch.Parts)
 	isHeard, unheard := make([]bool, parts), max(0, parts-heardSlots)
@@ -77,21 +109,12 @@ func (j *Job) hostsWithNews(heardSlots int) (hosts []int) {
 		slot := j.rng.IntN(len(j.slots))
 		if !isHeard[slot%parts] {
 			isHeard[slot%parts], unheard = true, unheard-1
-		} else if len(hosts) >= reporters && !j.ownChipsAreNews(slot, isHeard) || slices.Contains(hosts, j.slots[slot]) {
+		} else if len(hosts) >= reporters || slices.Contains(hosts, j.slots[slot]) {
 			continue
 		}
 		hosts = append(hosts, j.slots[slot])
 	}
 	return hosts
-}
-
-func (j *Job) ownChipsAreNews(slot int, isHeard []bool) bool {
-	for index := range j.WorkersPerHost {
-		if !isHeard[(slot*j.WorkersPerHost+index)%len(isHeard)] {
-			return true
-		}
-	}
-	return false
 }
 
 // accuse spools the case of a chip's error in the next step. Without witnesses the chip is its lone suspect.
@@ -102,25 +125,6 @@ func (j *Job) accuse(c chip, withWitnesses bool) {
 		j.lineage.Convicted = append(j.lineage.Convicted[max(0, len(j.lineage.Convicted)+1-maxConvicted):], c.of(j.ID).Serial)
 	}
 	j.closeCase(file)
-}
-
-// deliver makes each call once, and then sends again what is held.
-func (j *Job) deliver(ctx context.Context, service *client.Client, calls [][][]byte) error {
-	var held [][]byte
-	for _, records := range calls {
-		response, err := client.Call(ctx, service, apiconnect.AuditClient.Submit, &api.SubmitRequest{Run: j.fullName, Membership: j.membership, Records: records})
-		for i, record := range records {
-			if err != nil || response.Receipts[i].Outcome != api.Receipt_settled {
-				held = append(held, record)
-			}
-		}
-	}
-	for records := range slices.Chunk(held, api.MaxRecords/4) {
-		if err := settle(ctx, service, &api.SubmitRequest{Run: j.fullName, Membership: j.membership, Records: records}); err != nil {
-			return fmt.Errorf("attempt %d of run %s is not settled: %w", j.attempts, j.ID, err)
-		}
-	}
-	return nil
 }
 
 func repair(ctx context.Context, service *client.Client, serial string) error {
@@ -135,6 +139,10 @@ func repair(ctx context.Context, service *client.Client, serial string) error {
 	if len(request.Verdicts)+len(request.Suspicions) == 0 {
 		return cmp.Or(err, fmt.Errorf("the service has nothing against %s", serial))
 	}
-	_, err = client.Call(ctx, service, apiconnect.AuditClient.Repair, request)
+	for range 100 { // As the command does, since another run's repair may come first.
+		if _, err = client.Call(ctx, service, apiconnect.AuditClient.Repair, request); err == nil || !process.Sleep(ctx, 20*time.Millisecond) {
+			break
+		}
+	}
 	return err
 }
