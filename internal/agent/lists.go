@@ -72,8 +72,10 @@ func abridge(request *api.SubmitRequest) (short *api.SubmitRequest) {
 // call sends a request with digests for its lists, and then whole if the service needs that.
 func (s *shipper) call(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	call := client.Call[api.SubmitRequest, api.SubmitResponse]
-	if s.timedOut && s.currentJobSize() > smallJobHosts && !slices.ContainsFunc(request.Records, api.Accuses) {
-		call = client.CallOne // To ask every node would treble the load of all the job's hosts.
+	if s.currentJobSize() > smallJobHosts && !slices.ContainsFunc(request.Records, api.Accuses) {
+		if call = client.CallPatiently; s.timedOut {
+			call = client.CallOne // To ask every node would treble the load of all the job's hosts.
+		}
 	}
 	if short := abridge(request); short != nil && time.Since(s.misreadAt) > olderServiceFor {
 		response, err := call(ctx, s.service, apiconnect.AuditClient.Submit, short)

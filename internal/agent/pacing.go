@@ -42,6 +42,14 @@ func (n senders) delayAfter(failures int) time.Duration {
 	return rand.N(min(n.spread()<<min(failures, maxDoublings), maxOwnWait) + 1)
 }
 
+// pollDelayAfter is added to that for a call that would only fetch feedback.
+func (n senders) pollDelayAfter(failures int) time.Duration {
+	if n <= smallJobHosts {
+		return 0
+	}
+	return min(n.spread()<<min(failures+1, maxDoublings), maxPollInterval-maxOwnWait)
+}
+
 // pauseAfter is the least pause after a call that took some time. So the hosts ask less of a service that is slow.
 func (n senders) pauseAfter(took time.Duration) time.Duration {
 	return min(slowCallFactor*took, n.spread()<<maxDoublings, maxOwnWait)

@@ -171,6 +171,9 @@ func (s *shipper) ship(ctx context.Context) {
 			s.batchBytes = 0
 			s.resendAll(jitter(pause))
 			s.askedToWait = pause + s.currentJobSize().delayAfter(failures)
+			if len(records) == 0 && len(s.monitors) == 0 { // Those who have evidence to send come first.
+				s.askedToWait += s.currentJobSize().pollDelayAfter(failures)
+			}
 			s.deferReports(s.askedToWait)
 		} else {
 			if pause = s.pause(); failures > 0 && !slices.ContainsFunc(records, s.isRefused) {

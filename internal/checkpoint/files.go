@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -253,11 +254,21 @@ func open(path string) (*os.File, error) {
 // ID identifies a checkpoint by its path and its contents. The path alone is not enough, because a job that
 // rolls back may write to it again.
 func ID(c *pb.Checkpoint) string {
-	hash := xxh3.New()
-	fmt.Fprintf(hash, "%q", c.GetPath())
+	text := appendQuoted(make([]byte, 0, 64*(1+len(c.GetFiles()))), c.GetPath())
 	for _, f := range c.GetFiles() {
-		fmt.Fprintf(hash, " %q %d %q", f.Name, f.SizeBytes, f.Digest)
+		text = strconv.AppendUint(append(appendQuoted(append(text, ' '), f.Name), ' '), f.SizeBytes, 10)
+		text = appendQuoted(append(text, ' '), f.Digest)
 	}
-	sum := hash.Sum128().Bytes()
+	sum := xxh3.Hash128(text).Bytes()
 	return hex.EncodeToString(sum[:])
+}
+
+// appendQuoted is strconv.AppendQuote, which took a tenth of the time of reading a ledger.
+func appendQuoted(to []byte, text string) []byte {
+	for _, b := range []byte(text) {
+		if b < ' ' || b > '~' || b == '"' || b == '\\' {
+			return strconv.AppendQuote(to, text)
+		}
+	}
+	return append(append(append(to, '"'), text...), '"')
 }

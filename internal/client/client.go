@@ -28,7 +28,7 @@ import (
 
 // hedgeDelay is how long a call waits for one node before it asks the next as well. A paused node neither
 // answers nor refuses.
-const hedgeDelay = 800 * time.Millisecond
+const hedgeDelay, patientHedgeDelay = 800 * time.Millisecond, 2 * time.Second
 
 const dialTimeout = 3 * time.Second
 
@@ -129,6 +129,19 @@ func (c *Client) Prefer(node int) { c.preferred.Store(int64(node)) }
 func Call[Request, Response any](ctx context.Context, c *Client,
 	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
+	return callHedging(ctx, c, method, request, hedgeDelay)
+}
+
+// CallPatiently is Call for one of many callers, who would otherwise treble the load of a service that is slow.
+func CallPatiently[Request, Response any](ctx context.Context, c *Client,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	return callHedging(ctx, c, method, request, patientHedgeDelay)
+}
+
+func callHedging[Request, Response any](ctx context.Context, c *Client,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request, delay time.Duration,
+) (*Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -153,7 +166,7 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 	var stale *Response
 	var failures []string
 	var denials []error
-	hedge := time.NewTicker(hedgeDelay)
+	hedge := time.NewTicker(delay)
 	defer hedge.Stop()
 	askNext()
 	for answered := 0; answered < len(c.nodes); {

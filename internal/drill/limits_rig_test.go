@@ -150,6 +150,10 @@ func (r *rig) ledgerMiB() float64 { return r.metric("replayaudit_ledger_size_byt
 
 // restartUntil plays each job's history up to so many starts.
 func (r *rig) restartUntil(starts int) {
+	r.restartInto(synthetic.Service{Client: r.service}, starts, false)
+}
+
+func (r *rig) restartInto(sink synthetic.Sink, starts int, brief bool) {
 	r.service.Prefer(r.leader())
 	if *fullSize {
 		defer debug.SetGCPercent(debug.SetGCPercent(1000))
@@ -158,7 +162,7 @@ func (r *rig) restartUntil(starts int) {
 	for _, j := range r.jobs {
 		all.Go(func() (err error) {
 			for ; j.starts < starts && err == nil; j.starts++ {
-				j.slots, err = j.Restart(r.Context(), r.service, j.slots)
+				j.slots, err = j.Restart(r.Context(), sink, j.slots, brief)
 			}
 			j.named = starts / synthetic.AccusedEvery
 			return err

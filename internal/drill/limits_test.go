@@ -22,11 +22,14 @@ func TestLimitsOfALongHistory(t *testing.T) {
 		t.Run(fmt.Sprint(limit.chips), func(t *testing.T) {
 			r, starts := newRig(t, 0, limit.chips/8), sized(*fortyDays, 10)
 			cpuOfAStart := func(until int) float64 {
-				r.restartUntil(until - starts/10)
+				measured := starts / 10
+				r.skipTo(until - 2*measured)
+				r.restartUntil(until - measured)
 				before := r.metric("process_cpu_seconds_total")
 				r.restartUntil(until)
-				return (r.metric("process_cpu_seconds_total") - before) * 1000 / float64(starts/10)
+				return (r.metric("process_cpu_seconds_total") - before) * 1000 / float64(measured)
 			}
+			r.restartUntil(1)
 			early, mib := cpuOfAStart(starts), r.ledgerMiB()
 			r.record("the nodes' CPU for a start, ms", early, 0)
 			r.record("the ledger, MiB", mib, 100)

@@ -64,25 +64,43 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 	return m, nil
 }
 
+// decodeAll uses several cores for a long page, since a node that starts must read the whole ledger.
+func (s *stream[M]) decodeAll(entries []ledger.Entry) ([]M, []error) {
+	const perCore = 128
+	messages, errs := make([]M, len(entries)), make([]error, len(entries))
+	decodeFrom := func(first int) {
+		for i := first; i < min(first+perCore, len(entries)); i++ {
+			messages[i], errs[i] = s.decode(entries[i])
+		}
+	}
+	var others sync.WaitGroup
+	for first := perCore; first < len(entries); first += perCore {
+		others.Go(func() { decodeFrom(first) })
+	}
+	decodeFrom(0)
+	others.Wait()
+	return messages, errs
+}
+
 // take applies the entries that have not been applied yet, and checks that they continue the hash chain.
 func (s *stream[M]) take(entries []ledger.Entry) error {
+	messages, errs := s.decodeAll(entries)
 	s.Lock()
 	defer s.Unlock()
 	if s.batch != nil {
 		defer s.batch()()
 	}
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if entry.Seq <= s.head.Seq {
 			continue
 		}
 		if entry.Head != s.head.Next(s.name, entry.Data) {
 			return diverged(s.name, entry.Seq, "it does not follow from the entry before")
 		}
-		m, err := s.decode(entry)
-		if err != nil {
-			return err
+		if errs[i] != nil {
+			return errs[i]
 		}
-		s.apply(m)
+		s.apply(messages[i])
 		s.head = entry.Head
 	}
 	return nil

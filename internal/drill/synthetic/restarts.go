@@ -25,11 +25,34 @@ const (
 	reporters      = 3
 )
 
-// Restart plays one more start as fast as the service takes it, with no agents. The job saves a checkpoint, may have a
+// Sink takes the evidence of restarts.
+type Sink interface {
+	// Submit may leave records held, unless mustSettle is set.
+	Submit(ctx context.Context, request *api.SubmitRequest, mustSettle bool) error
+	// Repair answers all that stands against the chip with a serial.
+	Repair(ctx context.Context, serial string) error
+}
+
+// Service is the Sink of a running service.
+type Service struct{ *client.Client }
+
+// Submit implements Sink.
+func (s Service) Submit(ctx context.Context, request *api.SubmitRequest, mustSettle bool) error {
+	if !mustSettle {
+		if _, err := client.Call(ctx, s.Client, apiconnect.AuditClient.Submit, request); err == nil {
+			return nil
+		}
+	}
+	return settle(ctx, s.Client, request)
+}
+
+// Restart plays one more start as fast as the sink takes it, with no agents. The job saves a checkpoint, may have a
 // chip accused and repaired, and loses a host for a spare. It returns the hosts of the next start.
 //
 // Of the hosts' reports it sends only the first with each part of the list of chips, in the order in which agents would.
-func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) (next []int, err error) {
+// If brief is set, those that come after the certificate have nothing but their part, and no file is written. The
+// ledger is the same.
+func (j *Job) Restart(ctx context.Context, sink Sink, slots []int, brief bool) (next []int, err error) {
 	var calls []func() [][]byte
 	j.direct = func(hosts []int, chip int, e *pb.Evidence) {
 		o := command{Run: j.ID, Chip: chip, Record: encode(e), ListingSlots: listingSlots(e)}
@@ -49,13 +72,7 @@ func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) 
 		var all errgroup.Group
 		for _, records := range calls {
 			all.Go(func() error {
-				request := &api.SubmitRequest{Run: j.fullName, Membership: j.membership, Records: records()}
-				if !mustSettle {
-					if _, err := client.Call(ctx, service, apiconnect.AuditClient.Submit, request); err == nil {
-						return nil
-					}
-				}
-				return settle(ctx, service, request)
+				return sink.Submit(ctx, &api.SubmitRequest{Run: j.fullName, Membership: j.membership, Records: records()}, mustSettle)
 			})
 		}
 		calls, err = nil, cmp.Or(err, all.Wait())
@@ -69,7 +86,7 @@ func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) 
 	j.spool(beating, 0, j.report(nil))
 	send(false)
 	j.advance(j.step()+j.checkpointEvery(), false)
-	saved, unsaved := j.save(true)
+	saved, unsaved := j.save(!brief)
 	if unsaved != nil {
 		return nil, unsaved
 	}
@@ -77,6 +94,9 @@ func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) 
 	j.spool(hosts[:reporters], 0, report)
 	send(len(hosts) == reporters)
 	if rest := hosts[reporters:]; len(rest) > 0 {
+		if l := j.lineage; brief {
+			report.GetReport().Checkpoint.Files, report.GetReport().Lineage = nil, &pb.Lineage{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade}
+		}
 		j.spool(rest[1:], 0, report)
 		send(false)
 		j.spool(rest[:1], 0, report)
@@ -87,7 +107,7 @@ func (j *Job) Restart(ctx context.Context, service *client.Client, slots []int) 
 	if isNamed || isSuspect {
 		j.accuse(chip{slots[slot], 0}, isNamed)
 		if send(true); err == nil {
-			err = repair(ctx, service, chip{slots[slot], 0}.of(j.ID).Serial)
+			err = sink.Repair(ctx, chip{slots[slot], 0}.of(j.ID).Serial)
 		}
 	}
 	for ; len(j.onDisk) > j.checkpointsKept(); j.onDisk = j.onDisk[1:] {
@@ -127,7 +147,9 @@ func (j *Job) accuse(c chip, withWitnesses bool) {
 	j.closeCase(file)
 }
 
-func repair(ctx context.Context, service *client.Client, serial string) error {
+// Repair implements Sink.
+func (s Service) Repair(ctx context.Context, serial string) error {
+	service := s.Client
 	m, err := client.Call(ctx, service, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: serial})
 	request := &api.RepairRequest{Machine: serial, Note: "swapped"}
 	for _, v := range m.GetVerdicts() {
