@@ -50,14 +50,20 @@ func Through(name string, dial Dial) *Client {
 }
 
 func nodeThrough(own *credential.Credential, address string, dial Dial) apiconnect.AuditClient {
+	transport, web, options := connection(own, dial)
+	return connected{apiconnect.NewAuditClient(web, own.URL(address), options), transport}
+}
+
+// connection returns what any client of one node is made of.
+func connection(own *credential.Credential, dial Dial) (*http.Transport, *http.Client, connect.ClientOption) {
 	transport := &http.Transport{
 		TLSClientConfig:     own.Client(),
 		DialContext:         dial,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 	}
-	return connected{apiconnect.NewAuditClient(&http.Client{Transport: checksum.Transport{Transport: transport}}, own.URL(address),
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(retryDamaged(transport))), transport}
+	return transport, &http.Client{Transport: checksum.Transport{Transport: transport}},
+		connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(retryDamaged(transport)))
 }
 
 // retryDamaged repeats a call once if it reached the node and brought no answer from the service. A flipped
@@ -91,13 +97,17 @@ func New(service string) (*Client, error) { return NewAs(nil, service) }
 // NewAs returns a client of the nodes listed in service, as HOST:PORT,HOST:PORT,... own is the caller's
 // credential, or nil without TLS.
 func NewAs(own *credential.Credential, service string) (*Client, error) {
+	return newOf(own, service, NodeAs)
+}
+
+func newOf(own *credential.Credential, service string, node func(*credential.Credential, string) apiconnect.AuditClient) (*Client, error) {
 	addresses, err := typed.Addresses(service)
 	if err != nil {
 		return nil, fmt.Errorf("the service's address %w; give the nodes as A:7300,B:7300,C:7300", err)
 	}
 	c := &Client{own: own, addresses: addresses}
 	for _, address := range addresses {
-		c.nodes = append(c.nodes, NodeAs(own, address))
+		c.nodes = append(c.nodes, node(own, address))
 	}
 	c.preferred.Store(rand.Int64N(int64(len(c.nodes))))
 	return c, nil

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"context"
 	"net"
 	"net/http"
 
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // connected is a node's client together with its connections.
@@ -27,10 +32,24 @@ func (c *Client) Wrap(wrap func(index int, node apiconnect.AuditClient) apiconne
 	}
 }
 
-// DialFrom makes calls come from a local address, so that a drill's hosts do not share one address's ports. It must be
-// called before any call is made, and before Wrap.
-func (c *Client) DialFrom(ip net.IP) {
-	for _, node := range c.nodes {
-		node.(connected).transport.DialContext = (&net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: ip}}).DialContext
+// NewSubmitter is NewAs for one of a drill's many hosts. It can only call Submit, and so takes a tenth of the memory.
+// Its calls come from a local address, unless that is nil.
+func NewSubmitter(own *credential.Credential, service string, from net.Addr) (*Client, error) {
+	return newOf(own, service, func(own *credential.Credential, address string) apiconnect.AuditClient {
+		transport, web, options := connection(own, (&net.Dialer{Timeout: dialTimeout, LocalAddr: from}).DialContext)
+		return connected{submitter{call: connect.NewClient[api.SubmitRequest, api.SubmitResponse](web, own.URL(address)+apiconnect.AuditSubmitProcedure, options)}, transport}
+	})
+}
+
+type submitter struct {
+	apiconnect.AuditClient
+	call *connect.Client[api.SubmitRequest, api.SubmitResponse]
+}
+
+func (s submitter) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	response, err := s.call.CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
 	}
+	return response.Msg, nil
 }

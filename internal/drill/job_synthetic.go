@@ -52,7 +52,7 @@ func (d *drill) startFleet(ctx context.Context) error {
 		return err
 	}
 	nodes := each(d.cluster.nodes, func(n *node) synthetic.Node { return synthetic.Node{Name: n.name, Address: n.address} })
-	command := process.Command{Args: []string{d.Binary, "generated-hosts"}, Log: d.logPath("hosts"), Env: []string{"GOMAXPROCS=4"}}
+	command := process.Command{Args: []string{d.Binary, "generated-hosts"}, Log: d.logPath("hosts"), Env: []string{"GOMAXPROCS=4", "GOGC=200"}}
 	if d.Credential != nil {
 		d.fleet.Credentials = filepath.Dir(filepath.Clean(d.Credential.Dir))
 	}

@@ -203,13 +203,14 @@ func (p *hosts) create(o *command, key hostKey) (err error) {
 			return err
 		}
 	}
-	service, err := client.NewAs(own, strings.Join(addresses, ","))
+	// From one address, the search for a free port takes most of the time of ten thousand hosts.
+	var from net.Addr
+	if n := crc32.ChecksumIEEE([]byte(netName)); runtime.GOOS == "linux" && strings.HasPrefix(addresses[0], "127.") {
+		from = &net.TCPAddr{IP: net.IPv4(127, 1, byte(n>>8), 1+byte(n%254))}
+	}
+	service, err := client.NewSubmitter(own, strings.Join(addresses, ","), from)
 	if err != nil {
 		return err
-	}
-	// From one address, the search for a free port takes most of the time of ten thousand hosts.
-	if n := crc32.ChecksumIEEE([]byte(netName)); runtime.GOOS == "linux" && strings.HasPrefix(addresses[0], "127.") {
-		service.DialFrom(net.IPv4(127, 1, byte(n>>8), 1+byte(n%254)))
 	}
 	hangUp := service.Wrap(func(i int, node apiconnect.AuditClient) apiconnect.AuditClient {
 		return link{node, p, uplink, o.Nodes[i].Name}
