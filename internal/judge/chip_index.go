@@ -5,7 +5,9 @@ import "iter"
 // chipIndex numbers a run's chips from 0, in the order in which its stream first lists them. It forgets none, so it
 // grows with the hardware that the run has seen, by about 90 bytes a chip, and not with its restarts.
 type chipIndex struct {
-	ids              []ChipID
+	ids []ChipID
+	// next has the chip that last followed each in a list. It is only a guess, and may be one beyond the last.
+	next             []uint32
 	numbers          map[ChipID]uint32
 	bySerial, byHost chains
 }
@@ -27,25 +29,30 @@ func (ix *chipIndex) add(id ChipID) (number uint32, isNew bool) {
 		return number, false
 	}
 	number, ix.ids = uint32(len(ix.ids)), append(ix.ids, id)
-	ix.numbers[id] = number
+	ix.numbers[id], ix.next = number, append(ix.next, number+1)
 	ix.bySerial.add(id.Serial)
 	ix.byHost.add(id.Host)
 	return number, true
 }
 
-// numbersIn yields the chips of a packed list, each with its number, or -1 if it has none.
-func (ix *chipIndex) numbersIn(packed []byte) iter.Seq2[ChipID, int] {
+// numbersIn yields the chips of a packed list, each with its number, or -1 if it has none. Lists mostly keep their
+// order, so it guesses, which spares it the map. Only a caller with the right to write may let it learn the order.
+func (ix *chipIndex) numbersIn(packed []byte, learn bool) iter.Seq2[ChipID, int] {
 	return func(yield func(ChipID, int) bool) {
-		for n := -1; len(packed) > 0; packed = packed[chipIDBytes:] {
-			// Lists mostly keep their order, and the guess spares a miss of the processor's cache.
-			id := unpack(packed)
-			if n++; n == len(ix.ids) || ix.ids[n] != id {
+		for last := -1; len(packed) > 0; packed = packed[chipIDBytes:] {
+			id, n := unpack(packed), 0
+			if last >= 0 {
+				n = int(ix.next[last])
+			}
+			if n == len(ix.ids) || ix.ids[n] != id {
 				number, known := ix.numbers[id]
 				if n = int(number); !known {
 					n = -1
+				} else if learn && last >= 0 {
+					ix.next[last] = number
 				}
 			}
-			if !yield(id, n) {
+			if last = n; !yield(id, n) {
 				return
 			}
 		}

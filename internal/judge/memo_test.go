@@ -120,3 +120,17 @@ func TestAReportOrARestartCostsNoMoreAfterManyRestarts(t *testing.T) {
 		t.Errorf("a restart allocates %d bytes after 300, and %d after 3,000", early, late)
 	}
 }
+
+func TestALateTaintReachesAReportWhoseAncestryWasTracedBefore(t *testing.T) {
+	j, ancestors := New("run", nil), []*pb.Point{}
+	for attempt := uint32(1); attempt <= 3*maxAncestors; attempt++ {
+		l := &pb.Lineage{Attempt: attempt, Step: attempt, Grade: pb.Grade_clean, FirstAttempt: 1, Ancestors: slices.Clone(ancestors[max(0, len(ancestors)-maxAncestors):])}
+		j.Apply(&pb.Entry{Body: &pb.Entry_Facts{Facts: &pb.Facts{}}, Report: &pb.Report{Lineage: l}})
+		ancestors = append(ancestors, &pb.Point{Attempt: attempt, Step: attempt})
+	}
+	before := j.FirstBad()
+	j.Apply(&pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: ancestors[4]}}})
+	if after := j.FirstBad(); before != nil || after.GetAttempt() != 5 {
+		t.Errorf("the first bad step was %v, and is %v", before, after)
+	}
+}

@@ -131,11 +131,11 @@ func (ls *launches) hold(l *pb.Launch, sender string) {
 // lacking returns the chips of a list that the ledger does not have for its launch.
 func (ls *launches) lacking(l *pb.Launch) (known []uint32, fresh []ChipID) {
 	recorded := ls.chipsOf(l.FirstAttempt)
-	for id, n := range ls.chips.numbersIn(l.Chips) {
+	for id, n := range ls.chips.numbersIn(l.Chips, true) {
 		if n < 0 {
 			fresh = append(fresh, id)
 		} else if !recorded.has(uint32(n)) {
-			known = append(known, uint32(n))
+			known = append(slices.Grow(known, len(l.Chips)/chipIDBytes-len(known)), uint32(n))
 		}
 	}
 	return known, fresh

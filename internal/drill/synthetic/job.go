@@ -17,6 +17,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -57,7 +58,8 @@ type Job struct {
 
 	slots  []int          // Host numbers.
 	slotOf map[int]int    // By host number.
-	joined map[int]member // By host number.
+	joined map[int]uint32 // Each host's first attempt.
+	ids    [][]byte       // By slot: its chips, as a launch lists them.
 	launch *launch
 	// direct, if set, gets what would be spooled.
 	direct func(hosts []int, chip int, e *pb.Evidence)
@@ -75,18 +77,12 @@ type Job struct {
 	linksOf      map[linkEnd]int        // How many it has had in all.
 }
 
-// member is a host that has been in the job.
-type member struct {
-	attempt uint32 // its first
-	ids     []byte // of its chips, as a launch lists them
-}
-
 // NewJob returns the job for a run of scenario s, with its checkpoints in folder, and adds its hosts to the
 // fleet.
 func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
 	j := &Job{
 		Run: run, folder: folder, fleet: fleet, rng: s.Rand("witnesses " + run.ID),
-		joined: map[int]member{}, accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
+		joined: map[int]uint32{}, accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
 		faults: newFaults(s.Plan(run), s.Rand("injector "+run.ID).Uint64()),
 	}
 	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}
@@ -150,16 +146,24 @@ func (j *Job) Join(slots []int) error {
 }
 
 func (j *Job) assignSlots(slots []int) {
-	j.slots, j.slotOf = slots, make(map[int]int, len(slots))
+	before, ids := j.slots, make([][]byte, len(slots))
+	j.slotOf = maps.Clone(j.slotOf) // An earlier launch keeps the old one.
+	if len(before) != len(slots) {
+		before, j.slotOf = nil, make(map[int]int, len(slots))
+	}
+	copy(ids, j.ids)
 	for slot, host := range slots {
-		if j.slotOf[host] = slot; j.joined[host].ids == nil {
-			var ids []byte
-			for index := range j.WorkersPerHost {
-				ids = append(ids, chip{host, index}.id(j.ID)...)
-			}
-			j.joined[host] = member{j.attempts + 1, ids}
+		if before != nil && before[slot] == host {
+			continue
+		} else if before != nil && j.slotOf[before[slot]] == slot {
+			delete(j.slotOf, before[slot])
+		}
+		j.slotOf[host], j.joined[host], ids[slot] = slot, cmp.Or(j.joined[host], j.attempts+1), nil
+		for index := range j.WorkersPerHost {
+			ids[slot] = append(ids[slot], chip{host, index}.id(j.ID)...)
 		}
 	}
+	j.slots, j.ids = slices.Clone(slots), ids
 	j.launch = j.newLaunch()
 }
 

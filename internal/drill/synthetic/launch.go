@@ -42,12 +42,17 @@ func (j *Job) newLaunch() *launch {
 	chips := len(j.slots) * j.WorkersPerHost
 	l := &launch{Parts: make([][]byte, min((chips+chipsPerPart-1)/chipsPerPart, len(j.slots))), SlotOf: j.slotOf, WorkersPerHost: j.WorkersPerHost}
 	l.Head, _ = proto.Marshal(head)
-	for slot, host := range j.slots {
-		ids := j.joined[host].ids
-		for index := range j.WorkersPerHost {
-			if rank := slot*j.WorkersPerHost + index; rank < maxChipsPerPart*len(l.Parts) {
-				part := &l.Parts[rank%len(l.Parts)]
-				*part = append(slices.Grow(*part, max(0, chipIDBytes*chipsPerPart-len(*part))), ids[index*chipIDBytes:][:chipIDBytes]...)
+	for p := range l.Parts {
+		l.Parts[p] = make([]byte, 0, chipIDBytes*min(chips/len(l.Parts)+1, maxChipsPerPart))
+	}
+	p := 0
+	for _, ids := range j.ids {
+		for ; len(ids) > 0; ids = ids[chipIDBytes:] {
+			if len(l.Parts[p]) < chipIDBytes*maxChipsPerPart {
+				l.Parts[p] = append(l.Parts[p], ids[:chipIDBytes]...)
+			}
+			if p++; p == len(l.Parts) {
+				p = 0
 			}
 		}
 	}

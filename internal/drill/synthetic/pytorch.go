@@ -42,6 +42,6 @@ func (j *Job) castDoubts(file *caseFile) {
 	}
 	for _, s := range file.accused {
 		at := &pb.Point{Attempt: file.Work.Attempt, Step: file.Work.Step}
-		file.Doubts = append(file.Doubts, &pb.Doubt{Chip: s.of(j.ID), At: at, FirstAttempt: j.joined[s.host].attempt})
+		file.Doubts = append(file.Doubts, &pb.Doubt{Chip: s.of(j.ID), At: at, FirstAttempt: j.joined[s.host]})
 	}
 }
