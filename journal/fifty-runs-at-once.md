@@ -16,6 +16,18 @@ Other work loaded the machine throughout. The changes within a row were not meas
 and opening them again kept the senders' cores full. A service that does not answer cannot set a back-off. So most of the gain here is the agents'. With the new nodes and the old agents, 6,620 reports waited after a minute, in one run; the nodes' cheaper lists count in that too.
 The line is for senders on separate machines, where the nodes would be the bottleneck. By itself it has been shown only by a simulated clock: 5,500 reports at one node take under two calls each, and under 10 s.
 
+## It came back
+
+On a busier machine the same trial left 16,395 and 16,264 reports waiting. Each agent had fifty calls under way, and too little CPU to read any answer in time.
+
+| step | result |
+|---|---|
+| A host makes two routine calls at once, and its own waits end after 20 s in place of 30 | Drained in 22 s on that machine, and in 21 s on an idle one. The two were not measured apart |
+| 16,400 separate agents and three nodes, all on eight cores | No drain in two minutes, with the leader changing. The senders were starved too, so those runs are void |
+| And a large job's routine calls ask a second node after 2 s in place of 0.8, and calls for feedback back off up to 50 s | Not tried on eight cores. On 22 they drained in 7.6 to 10.5 s |
+
+Our first runs of the separate agents spent half their time in the kernel. We took that for the search for a free port, and gave each host a loopback address of its own.
+
 ## The line
 
 | option | result |
