@@ -67,3 +67,27 @@ def test_a_restarted_loop_with_dropout_and_a_plain_loader_is_proved(tmp_path, se
     last = str(out / "checkpoints/checkpoint_6")
     assert errors(job.train(out, REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}")) == {""}
     assert job.grades["checkpoint_6"] == "clean"
+
+
+OWN_AUDIT = """
+import sys, torch
+from accelerate import Accelerator
+from replayaudit.torch import Audit, adapters
+torch.manual_seed(0)
+accelerator, model = Accelerator(cpu=True), torch.nn.Linear(8, 8)
+model, optimizer = accelerator.prepare(model, torch.optim.SGD(model.parameters(), 0.1))
+accelerator.backward(model(torch.eye(8)).sum())
+optimizer.zero_grad()
+audit = Audit(model, optimizer, **adapters.with_defaults({}, sys.argv[1]))
+gradient = audit.gradient(lambda rows: accelerator.backward(model(rows).square().sum()))
+for step in audit.steps(2):
+    gradient(torch.eye(8) + step)
+    optimizer.step(), optimizer.zero_grad()
+"""
+
+
+def test_a_script_that_makes_a_dry_run_before_its_own_audit_gets_no_second(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(OWN_AUDIT)
+    job = Job(tmp_path, service, script, ranks=2)
+    assert errors(job.train(tmp_path / "out")) == {""}
+    assert job.grades["attempt-1-step-2"] == "screened"

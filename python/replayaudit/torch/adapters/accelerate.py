@@ -15,6 +15,8 @@ import logging
 import random
 import re
 import shutil
+import sys
+import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from datetime import timedelta
 from operator import methodcaller
@@ -33,6 +35,7 @@ from replayaudit.paths import url_among
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there, write_file
 from replayaudit.torch import adapters, internals
+from replayaudit.torch.audit import Audit
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.lookback.posing import pose
@@ -93,8 +96,12 @@ def _on_forward(model: torch.nn.Module, args: Any, kwargs: Any) -> None:
 
 
 def _has_another_audit() -> bool:
-    """As under `Trainer`, or in a script that makes an `Audit` of its own."""
-    return bool(StepAudit.active or pose())
+    """As under `Trainer`, or in a script that imports `Audit`, and may not have made it yet."""
+    frames = (each for each, _ in traceback.walk_stack(None))
+    scripts = (e.f_globals for e in frames if e.f_globals.get("__package__") != __package__)
+    ways = {id(Audit), id(sys.modules["replayaudit"]), id(sys.modules["replayaudit.torch"])}
+    imports_it = any(not ways.isdisjoint(map(id, each.values())) for each in scripts)
+    return bool(StepAudit.active or pose() or imports_it)
 
 
 class AuditedAccelerator(Framework):
