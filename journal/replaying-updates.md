@@ -43,6 +43,7 @@ No GPU has played a tape yet.
 
 - We took every functional collective for a send. One only wraps a result that has yet to arrive, so the tape had a norm from before its sum, and no clipped job was cleared.
 - We compared replicas' averages of weights too. Ranks already vote on those before each checkpoint.
+- We took equal states for all that twins must share. A review summed a wrong norm over ranks and set the rate by it, and every step was cleared. Twins now also compare the small values that the update hands on. To call those unreplayed would have put every job in doubt that skips a step for a large norm. PyTorch's own norm is [also compared between steps](bugs/work-between-steps-is-cleared.md), since a script may take it after the update.
 - A watched write to one gradient excused its whole storage, and so an unwatched write to the next gradient in it.
 
 ## Left

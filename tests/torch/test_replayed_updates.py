@@ -101,6 +101,13 @@ def job(me, kind, operator, faulty_step=3, count=3):
         dist.all_reduce(loss)
         if "clipped" in kind:
             nn.utils.clip_grad_norm_(model.parameters(), 0.01, foreach=False)
+        if "norm" in kind:
+            norm = nn.utils.get_total_norm(
+                [each.grad for each in model.parameters()], foreach=False
+            )
+        if "read norm" in kind:
+            dist.all_reduce(total := torch.tensor(norm.item()))
+            optimizer.param_groups[0]["lr"] = 0.01 / (1 + total.item())
         if "factor" in kind:
             local(next(model.parameters()).grad).mul_(factor)
         if kind == "numpy" and NOW["step"] == faulty_step:
@@ -108,6 +115,9 @@ def job(me, kind, operator, faulty_step=3, count=3):
             first.mul_(2)  # The two share their storage.
             second.numpy()[0] *= 2
         optimizer.step()
+        if "late norm" in kind:
+            dist.all_reduce(norm)
+            optimizer.param_groups[0]["lr"] = 0.01 / (1 + norm.item())
         for average in extra.values():
             average.update()
         optimizer.zero_grad()
@@ -130,6 +140,8 @@ def look_back(root, *args, ranks=3, hosts=("s0",), stretches=((1, 0, 3),)):
         ("ddp zero", "aten::sqrt", "sent other values"),
         ("ddp zero sgd", "aten::neg", "sent other values"),
         ("average", "aten::_foreach_lerp_.Scalar", "left another extra"),
+        ("ddp read norm", "aten::linalg_vector_norm", "other norms"),
+        ("ddp late norm", "aten::linalg_vector_norm", "other norms"),
         ("numpy", "", "code that is not PyTorch's"),
     ],
 )

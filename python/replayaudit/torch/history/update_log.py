@@ -5,13 +5,11 @@ suffice. Any other update goes on a tape (update_tape.py).
 """
 
 import json
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
-from weakref import ref
 
-import torch
-from torch import Tensor, UntypedStorage
+from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.group.world import World
@@ -22,6 +20,7 @@ from replayaudit.torch.capture.declared import Declared
 from replayaudit.torch.capture.transcript import SMALL_SUM_BYTES
 from replayaudit.torch.history import loans
 from replayaudit.torch.history.between_steps import KEY, Work
+from replayaudit.torch.history.by_products import ByProducts, storages
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.loans import Loan
 from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame
@@ -220,28 +219,59 @@ class _Twinned(_Logged):
 
     def _begin(self, began: list[Fingerprint]) -> None:
         state = self._log.state
-        self._details = {"twin": self._log.twin}
-        self._lasting = _storages([*state.gradients(), *state.tensors().values()])
-        self._derived = set(self._lasting)
+        lasting = storages([*state.gradients(), *state.tensors().values()])
+        self._lasting, self._derived, self._by_products = (
+            set(lasting),
+            set(lasting),
+            ByProducts(lasting),
+        )
+        #: Whether Python has read a derived value, and whether the twin may have been sent one.
+        self._has_read = self._has_shared = False
+        self._was_stepping = False
 
     def run(self, runner: Callable[[Call], Any], call: Call) -> Any:
+        if self._problem:
+            return runner(call)
+        if self.is_stepping:
+            if not self._was_stepping:  # The script may write them once the update is not watched.
+                self._was_stepping = True
+                self._try(self._by_products.hand_on)
+            return runner(call)
+        how = self._try(self._by_products.before, call)
         result = runner(call)
-        if call.operator.computes and not self.is_stepping:
-            self._try(self._follow, call.tensors(), [*call.written(), *tensors_in(result)])
+        self._try(self._note, call, how, result)
         return result
 
-    def _follow(self, given: Sequence[Tensor], made: Sequence[Tensor]) -> None:
-        if not self._derived.isdisjoint(_storages(given)):
-            self._derived |= _storages(made)
+    def close(self, left: Mapping[str, Tensor], state: list[Fingerprint]) -> None:
+        self._try(lambda: self._by_products.hand_on())
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        return [] if self._problem else [self._by_products.fingerprints]
+
+    def commit(self, state: list[Fingerprint], total: int) -> None:
+        if not self._problem:
+            self._details = {"twin": self._log.twin, "has shared": self._has_shared}
+            self._details["by-products"] = self._by_products.listed()
+        super().commit(state, total)
+
+    def _note(self, call: Call, how: int | None, result: Any) -> None:
+        is_derived = not self._derived.isdisjoint(storages(call.tensors()))
+        self._has_read |= is_derived and call.operator.func is internals.item
+        if call.operator.computes:
+            self._by_products.after(how, made := [*call.written(), *tensors_in(result)])
+            self._derived.update(storages(made) if is_derived else ())
 
     def _on_collective(self, call: Collective) -> None:
-        tensors = [*_sent_by(call), *call.received]
-        is_derived = not self._derived.isdisjoint(storages := _storages(tensors))
-        self._follow(tensors, call.received)
+        self._by_products.note_collective(sent := _sent_by(call), call.received)
+        is_derived = not self._derived.isdisjoint(used := storages([*sent, *call.received]))
+        self._derived.update(storages(call.received) if is_derived else ())
+        if self._log.twin not in call.ranks:
+            return
+        self._has_shared |= is_derived or self._has_read
         if self.has_stepped:  # Norms and losses may be summed for a log.
             is_large = sum(each.nbytes for each in call.received) > SMALL_SUM_BYTES
-            is_derived = (is_large and is_derived) or not self._lasting.isdisjoint(storages)
-        if (is_derived or self.is_stepping) and self._log.twin in call.ranks:
+            is_derived = (is_large and is_derived) or not self._lasting.isdisjoint(used)
+        if is_derived or self.is_stepping:
             self._problem, self._log.twin = SHARED, None
 
 
@@ -331,11 +361,6 @@ class _Taped(_Logged):
 def _sent_by(call: Collective) -> list[Tensor]:
     summand = summand_of_functional_sum()
     return call.sent if summand is None else [summand]
-
-
-def _storages(tensors: Iterable[Tensor]) -> set[ref[UntypedStorage]]:
-    parts = internals.locals_of(tensors)
-    return {ref(each.untyped_storage()) for each in parts if each.layout is torch.strided}
 
 
 def _shards_its_optimizer(state: State) -> bool:

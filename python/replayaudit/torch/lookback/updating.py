@@ -24,7 +24,9 @@ class Updates:
         elif log.chip(other).host == log.chip(rank).host:
             raise LogError(f"only its own host repeated rank {rank}'s update in step {step}")
         elif "twin" in details:
-            verdict = Verdict(log.update(other, step)["digest"], "", [])
+            theirs = log.update(other, step)
+            differ = f"ranks {rank} and {other} got other norms or the like in step {step}'s update"
+            verdict = Verdict(theirs["digest"], differ * _by_products_differ(details, theirs), [])
         else:
             verdict = log.verdict(other, rank, step)
         if verdict.doubt:
@@ -43,6 +45,13 @@ class Updates:
         for each in sorted(tapes):
             verdict = self._player.play(each, tapes.pop(each), log.update_values(rank, each))
         return verdict
+
+
+def _by_products_differ(own: dict[str, Any], twins: dict[str, Any]) -> bool:
+    """One that only this rank has made counts if it may have gone to other ranks."""
+    theirs = dict(twins.get("by-products", ()))
+    found = ((theirs.get(how), value) for how, value in own["by-products"])
+    return any(own["has shared"] if other is None else other != value for other, value in found)
 
 
 def _check_others(log: AttemptLog, rank: int, step: int, used: set[tuple[int, str]]) -> None:
