@@ -21,6 +21,8 @@ const (
 	quickLook = 50 * time.Millisecond
 	// lookGrace leaves room for a quick look on a busy machine.
 	lookGrace = 300 * time.Millisecond
+	// allLooksGrace bounds an answer's waits together, since it may need a hundred things that nobody has looked at yet.
+	allLooksGrace = 3 * lookGrace
 	// hungAfter is when a node gives up on a look, and leaves it to a caller that reads the folders itself.
 	hungAfter = 3 * time.Second
 	// A sweep rests for restFactor times as long as a look takes, up to maxRest. It ends if nobody has asked for sweptFor.
@@ -36,6 +38,7 @@ type view struct {
 	patience time.Duration
 	// gaveUp says that it has waited in vain. awaits and lacks say that it misses a look: one that may soon end, or one that hangs.
 	gaveUp, awaits, lacks atomic.Bool
+	waitedNs              atomic.Int64
 }
 
 type viewKey struct{}
@@ -101,7 +104,7 @@ func (l *look[T]) get(ctx context.Context, read func() T) (seen T, isRecent bool
 			}
 			return l.last, false
 		}
-		ended := l.ended
+		ended, waiting := l.ended, time.Now()
 		l.mu.Unlock()
 		select {
 		case <-ended:
@@ -110,6 +113,9 @@ func (l *look[T]) get(ctx context.Context, read func() T) (seen T, isRecent bool
 			mayWait = false
 		case <-ctx.Done():
 			mayWait = false
+		}
+		if v.waitedNs.Add(int64(time.Since(waiting))) > int64(allLooksGrace) {
+			v.gaveUp.Store(true)
 		}
 		l.mu.Lock()
 	}

@@ -89,3 +89,24 @@ func TestStorageThatHangsIsReadOnceAndMakesAnswersStale(t *testing.T) {
 		s.mu.Unlock()
 	})
 }
+
+func TestAnAnswerDoesNotWaitForEachOfManySlowLooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := &looks[int, bool]{}
+		ask := func() *view {
+			ctx, v := withView(t.Context(), newView())
+			for key := range 100 {
+				all.get(ctx, key, func() bool { time.Sleep(200 * time.Millisecond); return true })
+			}
+			return v
+		}
+		if v := ask(); !v.isIncomplete() || time.Since(v.began) > allLooksGrace+lookGrace {
+			t.Errorf("the first answer took %v, and is stale: %v", time.Since(v.began), v.isIncomplete())
+		}
+		time.Sleep(time.Second)
+		if v := ask(); v.isIncomplete() || time.Since(v.began) > 0 {
+			t.Errorf("the next took %v, and is stale: %v", time.Since(v.began), v.isIncomplete())
+		}
+		time.Sleep(2 * sweptFor)
+	})
+}

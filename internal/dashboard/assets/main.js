@@ -49,7 +49,7 @@ async function fetchHosts(run) {
 
 /** Returns a run's verdicts, checkpoints and hosts, from the last fetch if the run's status is unchanged. */
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.full_name, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.lacks, run.activity]);
+  const key = JSON.stringify([run.full_name, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.lacks, run.stale, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
   const [named, graded, table] = await Promise.all([
     allVerdicts(run.full_name), call("Checkpoints", { run: run.full_name, page_size: CHECKPOINTS_SHOWN }), fetchHosts(run.full_name),
