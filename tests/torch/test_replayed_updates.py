@@ -140,8 +140,8 @@ def look_back(root, *args, ranks=3, hosts=("s0",), stretches=((1, 0, 3),)):
         ("ddp zero", "aten::sqrt", "sent other values"),
         ("ddp zero sgd", "aten::neg", "sent other values"),
         ("average", "aten::_foreach_lerp_.Scalar", "left another extra"),
-        ("ddp read norm", "aten::linalg_vector_norm", "other norms"),
-        ("ddp late norm", "aten::linalg_vector_norm", "other norms"),
+        ("ddp read norm", "aten::linalg_vector_norm", "a norm or the like"),
+        ("ddp late norm", "aten::linalg_vector_norm", "a norm or the like"),
         ("numpy", "", "code that is not PyTorch's"),
     ],
 )

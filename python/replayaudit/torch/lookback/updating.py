@@ -25,7 +25,7 @@ class Updates:
             raise LogError(f"only its own host repeated rank {rank}'s update in step {step}")
         elif "twin" in details:
             theirs = log.update(other, step)
-            differ = f"ranks {rank} and {other} got other norms or the like in step {step}'s update"
+            differ = f"the step rests on a norm or the like that rank {other} did not get"
             verdict = Verdict(theirs["digest"], differ * _by_products_differ(details, theirs), [])
         else:
             verdict = log.verdict(other, rank, step)
