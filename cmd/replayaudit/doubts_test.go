@@ -46,7 +46,7 @@ func TestWhatTheChecksDoNotSeeIsShownWithTheCertificate(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.screenBetweenSamples()
-	for _, command := range []string{"status run", "status run --json", "checkpoints run", "checkpoints run --json", "resume run --accept screened"} {
+	for _, command := range []string{"status run --details", "status run --json", "checkpoints run", "checkpoints run --json", "resume run --accept screened"} {
 		expect(t, command+c.service, 0, "errors in attention", "errors in norms")
 	}
 }

@@ -65,6 +65,7 @@ func main() {
 	var out checkedStdout
 	root.SetOut(&out)
 	refuseUnknownTopics()
+	readNumbersAsDecimal(root)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if lost := out.failure.Load(); err == nil && lost != nil {

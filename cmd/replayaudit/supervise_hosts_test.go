@@ -47,6 +47,13 @@ func TestAJobShrinksThoughTheLastAskForHostsFails(t *testing.T) {
 	s.await("starts", "on h0,h1,h2")
 }
 
+func TestALeadingZeroDoesNotMakeANumberOctal(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 1).supervised("--hosts a,b,c,d,e,f,g,h,i,j,k --need 010", notesItsHosts)
+	fixture.Must(t, s.Start())
+	s.await("starts", "on a,b,c,d,e,f,g,h,i,j.")
+}
+
 func TestSizesThatNoJobCouldHaveAreRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,6 +42,26 @@ func checkTyped(cmd *cobra.Command, args []string) error {
 		}
 	}
 	return err
+}
+
+// decimal is a flag for a whole number. pflag alone would take 0001000, as in a checkpoint's name, for octal.
+type decimal struct{ pflag.Value }
+
+var leadingZeros = regexp.MustCompile(`^([+-]?)0+([0-9])`)
+
+func (d decimal) Set(text string) error {
+	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
+}
+
+func readNumbersAsDecimal(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if kind := strings.TrimRight(flag.Value.Type(), "123468"); kind == "int" || kind == "uint" {
+			flag.Value = decimal{flag.Value}
+		}
+	})
+	for _, each := range cmd.Commands() {
+		readNumbersAsDecimal(each)
+	}
 }
 
 // oneMachine refuses a list, a pattern or an empty name, against which nothing would be found.

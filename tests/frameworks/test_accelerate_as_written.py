@@ -91,3 +91,9 @@ def test_a_script_that_makes_a_dry_run_before_its_own_audit_gets_no_second(tmp_p
     job = Job(tmp_path, service, script, ranks=2)
     assert errors(job.train(tmp_path / "out")) == {""}
     assert job.grades["attempt-1-step-2"] == "screened"
+
+
+def test_accelerates_saves_are_followed_though_it_was_imported_first():
+    script = "import accelerate.utils.other as a, replayaudit.torch, safetensors.torch as s\n"
+    script += "assert a.safe_save_file is s.save_file and s.save_file.__wrapped__"
+    subprocess.run([sys.executable, "-c", script], check=True)

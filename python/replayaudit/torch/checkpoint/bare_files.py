@@ -169,9 +169,10 @@ def _follow_safetensors(module: ModuleType) -> None:
     functions["load_file"] = _loading(module.load_file, "filename")
     for name in "save_file", "load_file":  # The script may have imported these, and pickle them.
         functions[name].__wrapped__.__qualname__ += ".__wrapped__"
-    for home, _ in exports.SAVERS:  # So may these.
-        if getattr(sys.modules.get(home), "safe_save_file", None) is module.save_file.__wrapped__:
-            vars(sys.modules[home])["safe_save_file"] = module.save_file
+    for each in list(sys.modules.values()):  # So may libraries, which all use this name.
+        names = vars(each) if type(each) is ModuleType else {}
+        if names.get("safe_save_file") is module.save_file.__wrapped__:
+            names["safe_save_file"] = module.save_file
 
 
 def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:
