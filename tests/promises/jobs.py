@@ -202,8 +202,8 @@ class Job:
         line = '{"kind": "launched", "hosts": "%s", "pid": %d}'
         say = f"""[ "$REPLAYAUDIT_VERIFY$REPLAYAUDIT_LOOK_BACK" ] || printf '{line}\\n' """
         command = "sh", "-c", say + '"$REPLAYAUDIT_HOSTS" $$; exec "$@"', "-", *self.script()
-        hosts = "--hosts", ",".join(self.hosts + spares), "--need", self.size
-        options = "--folder", self.folder, *hosts, *flags
+        hosts = () if "--hosts-from" in flags else ("--hosts", ",".join(self.hosts + spares))
+        options = "--folder", self.folder, *hosts, "--need", self.size, *flags
         return self.spawn(BIN, "supervise", self.name, *options, "--", *command)
 
     def resume_point(self):
@@ -332,17 +332,21 @@ class TorchJob(Job):
         (self.home / "job.json").write_text(json.dumps(self.spec))
         if self.wait([self.spawn(sys.executable, HERE / "torch_job.py", "job.json")]) != 0:
             raise RuntimeError(f"the reference of {self.name} failed")
+        return self.states_in_log()
+
+    def states_in_log(self):
         lines = (self.home / "log").read_text().splitlines()
         lines = [json.loads(line) for line in lines if line.startswith('{"kind": "reference"')]
         return {line["step"]: line["state"] for line in lines}
 
     digest = staticmethod(torch_job.digest_of_files)
 
-    def verify(self, hosts=(), command=()):
+    def verify(self, hosts=(), command=(), flags=()):
         """Returns the exit code of `verify`, on new hosts unless they are given."""
         for _ in range(10):
             self.drain()
-            args = BIN, "verify", self.folder, "--timeout", "60s", "--", *(command or self.script())
+            args = BIN, "verify", self.folder, "--timeout", "60s", *flags
+            args += "--", *(command or self.script())
             code = self.wait([self.spawn(*args, hosts=hosts or self.new_hosts(3))])
             if code not in (3, 5):
                 break
@@ -352,6 +356,22 @@ class TorchJob(Job):
 
 class TwoHostJob(TorchJob):
     size = 2
+
+
+class ElasticJob(TorchJob):
+    """Its spec lists "stretches", each as its number of ranks and its last step."""
+
+    size = 4
+
+    def reference(self):
+        first = 0
+        for ranks, last in self.spec["stretches"]:
+            (self.home / "job.json").write_text(json.dumps(self.spec | {"stretch": [first, last]}))
+            script = sys.executable, HERE / "torch_job.py", "job.json"
+            if self.wait([self.spawn(*script, hosts=self.new_hosts(ranks))]) != 0:
+                raise RuntimeError(f"the reference of {self.name} failed")
+            first = last
+        return self.states_in_log()
 
 
 class TrainerJob(TorchJob):

@@ -14,7 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from tests.promises import recoveries, saves
+from tests.promises import deliveries, other_ranks, recoveries, saves, storage
 from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
@@ -576,5 +576,14 @@ STORIES = ONCE | {
     "passing_errors_in_saves": partial(saves.passing_errors, spec=TORCH),
     "full_disk_in_a_save": partial(saves.full_disk, spec=TORCH),
     "alarm_in_a_slow_save": partial(saves.alarm_in_a_slow_save, spec=TORCH),
+    "killed_while_resharding": partial(other_ranks.killed_while_resharding, spec=TORCH),
+    "shrinks_after_a_naming": partial(other_ranks.shrinks, spec=TORCH, erred_before=False),
+    "shrinks_after_an_earlier_error": partial(other_ranks.shrinks, spec=TORCH, erred_before=True),
+    "erred_on_other_ranks": partial(other_ranks.erred_on_other_ranks, spec=TORCH),
+    "delivered": partial(deliveries.delivered, spec=TORCH),
+    "doubted_after_delivery": partial(deliveries.doubted_afterwards, spec=TORCH),
+    "checkpoint_hangs": partial(storage.hangs, spec=TORCH, whole=False),
+    "folder_hangs": partial(storage.hangs, spec=TORCH, whole=True),
+    "old_logs": partial(storage.old_logs, spec=TORCH),
     "idle_spares_fail": partial(recoveries.idle_spares_fail, spec=TORCH),
 }
