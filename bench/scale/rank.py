@@ -24,12 +24,8 @@ from replayaudit.torch import Audit, StoppedError, preflight
 RUN, WIDTH, ROWS = "ranks", 32, 16
 
 
-def faulty_step(options: argparse.Namespace) -> int:
-    return 2 * options.checkpoint_every + 3
-
-
 def last_step(options: argparse.Namespace) -> int:
-    return faulty_step(options) + 2
+    return int(options.faulty_step) + 2
 
 
 def host_of(options: argparse.Namespace, job: str, rank: int) -> str:
@@ -141,7 +137,7 @@ class Training:
                     meter.end("start")
                 elif done % options.checkpoint_every == 0:
                     meter.end("checkpoint")
-                if job == "audited" and done + 1 == faulty_step(options):
+                if job == "audited" and done + 1 == options.faulty_step:
                     events.clear()
                     self.chip.armed = self._rank == options.ranks // 2
                 gradient(self.batch(done))
@@ -150,7 +146,7 @@ class Training:
                 modes.clear()
         except StoppedError as stop:
             meter.end("fault")  # with the inquest, the rescue checkpoint and the job's end
-            return {"named": stop.convicted, "steps_to_verdict": done + 1 - faulty_step(options)}
+            return {"named": stop.convicted, "steps_to_verdict": done + 1 - options.faulty_step}
         meter.end("finish")
         return {"from_step": first, "to_step": audit.lineage.step, "weights": self._weights()}
 

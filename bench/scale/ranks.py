@@ -210,6 +210,7 @@ def main() -> None:
     add("--ranks", type=int, default=32)
     add("--per-host", type=int, default=8, help="the ranks of one host")
     add("--checkpoint-every", type=int, default=10, help="also the steps to a sample")
+    add("--faulty-step", type=int, help="by default the third after the second checkpoint")
     add("--machines", type=int, default=1)
     add("--machine", type=int, default=0, help="this machine's number, from 0")
     add("--master", type=address, help="HOST:PORT for the job's store, on machine 0")
@@ -227,6 +228,9 @@ def main() -> None:
     options = parser.parse_args()
     if min(options.per_host, options.machines, options.checkpoint_every - 2) < 1:
         parser.error("give at least one rank a host, one machine, and three steps a checkpoint")
+    options.faulty_step = options.faulty_step or 2 * options.checkpoint_every + 3
+    if options.faulty_step <= options.checkpoint_every:
+        parser.error("the faulty step must come after a checkpoint")
     if (hosts := options.ranks / options.per_host) < 4 or hosts % options.machines:
         parser.error("give four hosts or more, and a whole number of them for each machine")
     if options.machines > 1 and not (options.scratch and options.master and options.service):

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+from functools import partial
 
 import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
 
+from replayaudit.torch.history.step_log import StepLog
 from tests.support import like_nccl
 from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 
@@ -26,7 +28,7 @@ def unseen_in(got):
     return got.ask("resume")["screening"]["unseen"]
 
 
-def with_sums_by_hand(me, group, flat=None):
+def with_sums_by_hand(me, group, flat=None, **options):
     """Its gradients are summed in one buffer."""
     model = mlp()
     flat = torch.zeros(3168) if flat is None else flat
@@ -38,7 +40,7 @@ def with_sums_by_hand(me, group, flat=None):
             weight.grad.copy_(part.view_as(weight) / 3)
 
     weights = list(model.parameters())
-    me.train(model, gradient, count=4)
+    me.train(model, gradient, count=4, **options)
 
 
 def with_a_registered_buffer(me, bit=None):
@@ -81,6 +83,25 @@ def test_a_library_whose_twins_never_cancel_stops_no_healthy_job(tmp_path):
     got = run(tmp_path, rounding_by_sign)
     assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
     assert NO_TWIN in unseen_in(got)
+
+
+def counting_sums(me, resume=None, **order):
+    """Its strikes are its sums of the length that is tried in place of its own."""
+
+    def count(_, result):
+        NOW["strikes"] += me.rank == 0 and result.numel() == 2048
+
+    with_sums_by_hand(me, like_nccl.new_group(strike=count, **order), resume=resume)
+
+
+@like_nccl.needed
+def test_a_restart_tries_a_sum_once_unless_it_gets_another_plan(tmp_path):
+    saved = tmp_path / "run/attempt-1-step-2"
+    jobs = counting_sums, counting_sums, partial(counting_sums, order=backwards)
+    endings = [run(tmp_path, job, saved if at else None) for at, job in enumerate(jobs)]
+    assert [(each.error, each.strikes) for each in endings] == [("", 6), ("", 1), ("", 7)]
+    first, same, other = (StepLog.read(saved.parent, f"attempt-{n}-step-4", 1) for n in (1, 2, 3))
+    assert first.plans == same.plans != other.plans
 
 
 def faulty_from_the_start(me, fault):
