@@ -8,6 +8,7 @@ import builtins
 import functools
 import io
 import os
+import threading
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -38,9 +39,12 @@ def count_calls(shared: Path) -> Callable[[], dict[str, int]]:
 
         setattr(owner, method, counting)
 
-    count("rounds", SideChannel, "all_reduce")
-    count("fetches", SideChannel, "fetch")
-    count("tallies", Tally, "take")
+    def holds_up_training(*_: object) -> bool:
+        return threading.current_thread() is threading.main_thread()
+
+    count("rounds", SideChannel, "all_reduce", holds_up_training)
+    count("fetches", SideChannel, "fetch", holds_up_training)
+    count("tallies", Tally, "take", holds_up_training)
     for method in "set", "get", "wait", "add", "check", "multi_set", "multi_get":
         count("store_calls", dist.Store, method)
     for owner, method in (io, "open"), (builtins, "open"), *((os, e) for e in _ON_PATHS.split()):

@@ -75,7 +75,8 @@ class Meter:
         def timed_take(*args: Any, **fields: int) -> Any:
             began_s = time.monotonic()
             sums = take(*args, **fields)
-            self._tallies_s.append(round(time.monotonic() - began_s, 4))
+            if threading.get_ident() == self._thread:
+                self._tallies_s.append(round(time.monotonic() - began_s, 4))
             return sums
 
         socket.socket.sendall, Tally.take = sendall, timed_take
