@@ -24,3 +24,61 @@ The limits are as in the earlier runs. Counts are those of the median rank.
 | Look back, 22 steps | 209 | | | | | | It opens each rank's log in turn for each step, at 13 ms each |
 
 No count of the median rank's grew from 12 ranks to 512, but for the collectives, which follow the job's stages. A replayer's reads grow with the job, and would take half an hour at 4,096 ranks.
+
+## The changes
+
+We did not time each change by itself on a cluster. Each has a count of its own, from the benchmark at 12 ranks, where a sum has two stages. Each also has a wait of its own in the cluster's record.
+The seconds before are from [the first run of 4,096 ranks](where-the-time-goes.md), which had other machines, no log and twice as many sums, so they compare only roughly.
+
+| change | its count | its wait at 4,096 ranks, before and after |
+|---|---|---|
+| Checksums go beside the sum that was a group's last in the step before | The same collectives; none follows the gradient | 0.35 s in every step; none seen |
+| A rank looks before it makes a folder, and reads the key once | 124 file operations in a restart; 63 | 5.3 to 5.8 s; about 2 |
+| A rank asks the store about all of its neighbours at once | 90 calls on an inner rank; 20 | 5.0 s; 2.7 |
+| What rank 0 sees takes one round, and one barrier is gone | 47 rounds in a restart; 40 | Not told apart |
+| Rank 0 keeps the notes of batches | 15 file operations in a first step; 7 | 2.4 s; 1.0 |
+| Plans are learned in fewer rounds | 10 rounds; 5 | Not told apart |
+| DDP's first step is not run twice if its buckets were restored | 34 collectives; 28, and 3 rounds and one pass fewer | Not told apart |
+| Short known sums and trials start together | The same collectives | 5.1 s in a sample; 2.0. About 13 in a first step; 8.5 |
+| A replayer reads 64 ranks' logs at once, and ahead | | 19 ms for each rank and step at 512 ranks; 1.2 at 4,096 |
+| After a restart a sum is tried once, if that gives the bits in the step log | 28 collectives; 23. With four stages, 20 fewer | It came after the run below |
+
+**Checksums cannot ride in the tally,** as we had meant. They are 16 bytes for each 4 kB of a gradient, and belong to one group. To send them earlier costs nothing, and a wrong guess of the last sum costs one more small all-reduce.
+
+**A wrong guess:** we expected twelve sums at once to take as long as one. They took as long as eight, probably since the tunnels limit packets and not round trips. So only fewer sums help, which led to the last change.
+
+**We keep no plan on trust.** To skip the trials on the same hosts would miss a link or a library that has changed, and most restarts replace a host anyway. One trial that matches bit for bit is sound on any hosts.
+For the same reason the first step is still sampled. So with a real model it costs two passes, where DDP's cost three.
+
+From here on the benchmark hides its hook, so that the audit treats the job as plain DDP. A job with a hook or with `gradient_as_bucket_view` still runs its first step twice.
+
+## 4,096 ranks, whole
+
+The chip was named in its step, a spare cleared its 22 steps, and the restart accepted no doubt and ended on the unaudited weights. This is one run, of 2396346a, as 512 hosts on 128 machines of 8 cores (`ranks-whole.jsonl`).
+
+| phase | seconds | limit | the two earlier runs | collectives | rounds | the longest waits |
+|---|---|---|---|---|---|---|
+| Unaudited step | 1.5 | 0.02 | 2.4, 3.8 | 4 | | |
+| Quiet step | 2.7 | 0.02 | 3.6, 4.9 | 8 | 1 | 0.8 for the tally, which waits for the slowest sum |
+| Sampled step | 10.3 | 0.05 | 15.9, 20.2 | 36 | 14 | 3.6 for tallies, 2.0 for known sums |
+| Checkpoint, as training sees it | 1.6 | 0.11 | 13.0, 16.5 | 0 | 9 | It is now written in the background |
+| Start, with checkpoint 0 | 32.5 | 0.11 | 36.1, 44.1 | 0 | 48 | 12 for that checkpoint |
+| Faulty step, inquest and rescue | 22.6 | 0.21 | 22.1, 29.7 | 8 | 45 | 7.9 for the save before |
+| Look back, 22 steps, one replayer | 107 | | | | | |
+| **Restart** | **22.7** | 0.09 | 37.8, 35.5 | 0 | 40 | 4.3 for four of rank 0's commands, 4.8 on the storage, 2.7 in the store, and about 7 in rounds |
+| **Its first step** | **24.3** | 0.05 | 41.4, 54.7 | 66 | 25 | 8.5 for trials and known sums |
+
+The verdict came 5.3 s after the flip. **Both limits are missed:** the audit adds 22 s to a restart and not 5, and its first step costs nine quiet steps and not three.
+A quiet step has fewer sums than in the earlier runs, and is 1.8 times the unaudited one, where it was 1.3 to 1.5. The unaudited job never waits for its slowest rank, and the log is on.
+
+## What is left
+
+- A round costs 0.12 to 0.3 s here, so a restart's 40 miss its limit by themselves. Most are refusals that almost never fire. They could share a few rounds.
+- Rank 0 runs six commands in turn. One question to the service could answer them all.
+- A replayer still opens every rank's log. Ranks could log in blocks.
+- Each host's first rank lists `attempts/` at a start, and rank 0 reads every launch's chips at a conviction. Both grow with the run's history.
+
+## Lost ranks
+
+`make lost-ranks` kills, pauses and freezes rank 0, an inner rank and a leaf in nine phases. In 60 more stories the job loses a rank, names a chip, and loses a replayer in its look back, which must find an unseen error or clear the steps.
+It found no wrong answer. It did find faults in itself: it had struck no restart, as it named a function that was gone. And once saves went to the background, a kill could beat one, so that a restart's sample caught the error that was meant to be unseen.
