@@ -108,6 +108,8 @@ def job(me, kind, operator, faulty_step=3, count=3):
         if "read norm" in kind:
             dist.all_reduce(total := torch.tensor(norm.item()))
             optimizer.param_groups[0]["lr"] = 0.01 / (1 + total.item())
+        if kind == "noisy":
+            (first := local(next(model.parameters()).grad)).add_(torch.randn_like(first))
         if "factor" in kind:
             local(next(model.parameters()).grad).mul_(factor)
         if kind == "numpy" and NOW["step"] == faulty_step:
@@ -171,6 +173,11 @@ def test_a_step_is_replayed_from_the_state_that_its_stretch_began_with(tmp_path,
     found = look_back(tmp_path, kind, "aten::sqrt", 32, 34, stretches=stretches)
     assert "update in step 32 left another" in found.pop(32)
     assert found == dict.fromkeys((30, 31, 34), "matches")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tape has no generator's state")
+def test_a_healthy_sharded_update_that_draws_random_numbers_is_cleared(tmp_path):
+    assert set(look_back(tmp_path, "noisy", "").values()) == {"matches"}
 
 
 def named_job(me):
