@@ -95,6 +95,8 @@ def test_a_verifier_with_other_data_withdraws_only_until_a_proof(tmp_path, servi
         assert "are withdrawn" in verify(hosts, STRIDE="11")
     assert not (service.resume(job.run).stdout or job.named)
     assert service.dissent_suspects(job.run) == ["h0/cpu0", "h1/cpu1", "h2/cpu2"]
+    service.command("exports", job.run)  # `verify` would mark the final model too.
+    assert (output / "IN-DOUBT.txt").exists()
     before, command = files_in(output), [*TORCHRUN, script, output]
     forgotten = service.command("verify", job.run, "--wait=0s", "--", *command)
     assert "-m replayaudit.launch" in forgotten.stderr and files_in(output) == before
