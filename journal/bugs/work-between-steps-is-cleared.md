@@ -39,7 +39,7 @@ It also found that a wrong norm from `clip_grad_norm_` could reach a rate, so re
 ## What it costs
 
 - The follower took 1.4 ms of a step with 8 weights, and 5.8 ms with 300 (10.3 before an optimizer's reads were passed over). It added about 25 µs to each operator of an evaluation. That is one thread's processor time, in one run each on a busy machine.
-- A reported value that passes through a function that is not on the list keeps the doubt too. So does early stopping, unless it leaves the loop over `audit.steps` itself.
+- A reported value that passes through a function that is not on the list keeps the doubt too. So does a script's own early stopping. We let a `break` from the audit's loop pass for a while, until a wrong score ended a job early and was cleared. Once a value has been read, the script's `load_state_dict` keeps the doubt too, as a score may have chosen that file.
 - Steps that 0.4.0.dev8 logged can still be found wrong, but are no longer cleared.
 
 ## What is still not seen

@@ -165,6 +165,8 @@ def goes_by_a_model(me, _):
             dist.reduce(score := encoded(rows).mean(), 0)
             if me.rank == 0 and score.item() > 9:
                 optimizer.param_groups[0]["lr"] /= 2
+        if step == 19:
+            model.load_state_dict(model.state_dict())
         if step == 17:
             (thread := threading.Thread(target=encoded, args=[rows])).start()
             thread.join()
@@ -174,7 +176,22 @@ def goes_by_a_model(me, _):
 
 def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path):
     found = looked_back(tmp_path, goes_by_a_model, stretches=[(1, 0, 30)])
-    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 20, 21, 23, 25, 27, 29, 30]
+    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 19, 20, 21, 23, 25, 27, 29, 30]
+
+
+def prepares_its_data(me, faults):
+    spoil(faults)
+    data, model = batch(0, me.rank).tanh(), DDP(nn.Linear(32, 32))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for _ in me.steps(model, optimizer, STEPS, **LOGGED):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), data)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing follows the set-up")
+def test_data_that_the_chip_got_wrong_before_the_audit_began_keeps_the_doubt(tmp_path):
+    assert doubted(looked_back(tmp_path, prepares_its_data, faults=[("h1", "aten::tanh", 0)]))
 
 
 def makes_micro_batches(me, faults):
@@ -246,7 +263,6 @@ REPORTS = [
     "assert v.item() < 9",
     "class Mean:\n    def note(self, x): print(x)\nmean = Mean(); mean.note(v.item())",
     "if v.item() < best: kept = copy.deepcopy(model.state_dict())",
-    "for _ in audit.steps(1):\n    if v.item() > best: break\n    train(rows)",
 ]
 STEERS = [
     "group['lr'] = v.item()",
@@ -254,6 +270,8 @@ STEERS = [
     "scheduler.step(v.item())",
     "v.item() > best and scheduler.step()",
     "for rows in data:\n    if v.item() > best: break\n    train(rows)",
+    "np.copyto(weights, v.item())",
+    "np.add(v.item(), 1, out=weights)",
     "sampler.weights = [v.item()]",
     "if v.item() > best: scheduler.step()",
     "for rows in data:\n    if v.item() > best: continue\n    train(rows)",
@@ -291,10 +309,9 @@ def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
             return self
 
     (path := tmp_path / "script.py").write_text(script)
-    names = dict.fromkeys(("scheduler", "torch", "math", "logger"), Anything())
+    names = dict.fromkeys(("scheduler", "torch", "math", "logger", "np", "weights"), Anything())
     names |= {
         "v": SimpleNamespace(item=read),
-        "audit": SimpleNamespace(steps=range),
         "data": [0],
         "Sampler": list,
     }

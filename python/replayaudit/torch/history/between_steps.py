@@ -36,6 +36,7 @@ from replayaudit.torch.kernels.fingerprint import (
     local,
     tensors_in,
 )
+from replayaudit.torch.replay.script import is_the_scripts
 from replayaudit.torch.state.training import State, resolved
 
 #: Under this, a step's record has the `Work` before its gradient, and its update's has that after.
@@ -112,8 +113,8 @@ class BetweenSteps:
         self._state, self._overrides, self._thread = state, overrides, 0
         self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
         self._work, self._graphs, self._last = Work(), 0, ""
-        #: Whether values that are not replayed have ever gone to other ranks.
-        self._has_shared = False
+        #: Whether values that are not replayed have ever gone to other ranks, and to Python.
+        self._has_shared = self._has_read = False
         self._callers = feedback.Callers.of(list(_frames()))
 
     def start(self) -> None:
@@ -201,6 +202,8 @@ class BetweenSteps:
             if asker == "update" and self._has_shared:
                 self._note_update(call)
             return _Origin(), None
+        if operator.written and self._has_read and _is_loading_a_state():
+            self._doubt("weights that the script has loaded, which an evaluation may have chosen")
         tensors = call.tensors()
         origin = self._origin_of(tensors)
         if origin.is_unreplayed or not (operator.computes and self._is_on_the_chip(call)):
@@ -243,7 +246,7 @@ class BetweenSteps:
     def _read(self, origin: _Origin, is_bulk: bool = False) -> None:
         """Python gets a value."""
         if _asker() == "script" and not self._log(origin, self._work):
-            self._work.has_read = True
+            self._work.has_read = self._has_read = True
             if use := feedback.first_use(list(_frames()), self._callers, is_bulk):
                 self._doubt(f"a value from {_UNREPLAYED}, which the script uses at {use}")
 
@@ -332,6 +335,15 @@ def _frames() -> Iterator[FrameType]:
     while frame:
         yield frame
         frame = frame.f_back
+
+
+def _is_loading_a_state() -> bool:
+    """Whether the script itself has called `load_state_dict`."""
+    frame: Any = sys._getframe()
+    is_loading = False
+    while frame and frame.f_code.co_filename.startswith(_ON_THE_WAY):
+        is_loading, frame = is_loading or frame.f_code.co_name == "load_state_dict", frame.f_back
+    return is_loading and is_the_scripts(frame.f_globals.get("__name__"))
 
 
 def _asker() -> str:

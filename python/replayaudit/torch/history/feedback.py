@@ -26,7 +26,7 @@ from replayaudit.torch.replay.script import is_the_scripts
 
 #: Functions that only compute their result, or report.
 _HARMLESS = re.compile(
-    r"(?!.*(seed|_$|\.backward$|\.step$))("
+    r"(?!.*(seed|_$|\.(backward|step|copyto|put\w*|place|fill_diagonal|at|shuffle|set_\w*state)$))("
     r"abs|all|any|bool|dict|enumerate|float|int|isinstance|len|list|max|min|open|range|repr|round"
     r"|chr|sorted|str|sum|tuple|zip|Path|\w*Error|\w*Meter|(copy\.)?deepcopy|copy\.copy"
     r"|(math|np|numpy|torch|F|statistics|json|os\.path|shutil|time|wandb|mlflow)\..*"
@@ -277,11 +277,7 @@ class _Flow:
                 self._store(node)
             elif isinstance(node, ast.Break | ast.Continue):
                 loops = (n for n in source.above(node) if isinstance(n, ast.For | ast.While))
-                loop = next(loops)
-                # To leave the audit's own loop only ends the job.
-                is_the_audits = isinstance(loop, ast.For) and ".steps(" in ast.unparse(loop.iter)
-                if not (is_the_audits and isinstance(node, ast.Break)):
-                    self._then(self._decide, loop)
+                self._then(self._decide, next(loops))
             elif isinstance(node, ast.Return | ast.Yield):
                 self._then(self._decide, self._return(node))
             elif isinstance(node, ast.Raise | ast.Assert):
@@ -314,7 +310,12 @@ class _Flow:
             self._put_in(call.func.value)
         else:
             may_come_back = argument and self._may_load and _SAVING.fullmatch(name)
-            if may_come_back or not (_HARMLESS.fullmatch(name) or last in ("format", "join")):
+            writes = any(each.arg == "out" for each in call.keywords)
+            if (
+                may_come_back
+                or writes
+                or not (_HARMLESS.fullmatch(name) or last in ("format", "join"))
+            ):
                 self._steers(call)
 
     def _is_a_plain_method(self, call: ast.Call) -> bool:
