@@ -17,7 +17,7 @@ from torch.distributed.fsdp import fully_shard
 
 from replayaudit.torch.history import feedback
 from tests.torch.logged_jobs import spoil
-from tests.torch.small_jobs import DDP, batch, mlp
+from tests.torch.small_jobs import DDP, NOW, batch, mlp
 from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
 
 
@@ -181,7 +181,9 @@ def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path
 
 def prepares_its_data(me, faults):
     spoil(faults)
+    NOW["step"] = -1  # The chip is right again as the audit tests it.
     data, model = batch(0, me.rank).tanh(), DDP(nn.Linear(32, 32))
+    NOW["step"] = 0
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     for _ in me.steps(model, optimizer, STEPS, **LOGGED):
         me.gradient(lambda rows: model(rows).square().mean().backward(), data)
@@ -191,7 +193,7 @@ def prepares_its_data(me, faults):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing follows the set-up")
 def test_data_that_the_chip_got_wrong_before_the_audit_began_keeps_the_doubt(tmp_path):
-    assert doubted(looked_back(tmp_path, prepares_its_data, faults=[("h1", "aten::tanh", 0)]))
+    assert doubted(looked_back(tmp_path, prepares_its_data, faults=[("h1", "aten::tanh", -1)]))
 
 
 def makes_micro_batches(me, faults):
