@@ -4,8 +4,8 @@
 
 ## Where the time and the memory go
 
-`bench/screen/processor_time.py --order checksums`, at e41c208d with one thread a rank, in float32 on Zen 5 with four busy processes for each core. Each column is one run of one to three steps.
-They are points of the unaudited step's processor time. The first two jobs shed their hashes, and the others did not.
+`bench/screen/processor_time.py`, at e41c208d with one thread a rank, in float32 on Zen 5 with four busy processes for each core. Each column is one run of one to three steps.
+They are points of the unaudited step's processor time. All steps had every check, but for the first job's last, which shed its hashes.
 
 | | eager FSDP2 | not tuned to | DDP | experts, one layer | one of 256 | roofline |
 |---|---|---|---|---|---|---|
@@ -29,7 +29,7 @@ The roofline is by arithmetic: each buffer read once at the 22 GB/s of one core,
 ## What the budget's clocks missed
 
 They read one thread's processor time, and divided that by the step's wall time. So they missed that thread's sleep while a check's other threads woke and finished, any time in which it had lost its core, and the log's thread.
-On an overloaded machine three of the five jobs above kept every check for that reason. Now the job's thread has a wall clock, and the log's thread counts as one core of the rank's.
+Now the job's thread has a wall clock, and the log's thread counts as one core of the rank's.
 Waits for other ranks would count too, so for the work that is never shed the ranks take the least of their figures. The job's own update, within a native pass, is taken out again.
 
 These are % added with the budget, on 32 idle Zen 3 cores in float32, by `overhead.py --modes eager --brief`. Each pair of commits took turns, and three jobs ran side by side. A run has two to four rounds, and is good to about 3 points.
@@ -62,7 +62,9 @@ Only the first change is clear by itself, and its 0.6 points explain little of t
 The DDP job's log came on between the two sets of runs, and the audit's own figure for it rose by about 3 points.
 
 **Not done.** A gradient is still read once for its fingerprint and once as a term of its sum, since the job copies it in between. The log already shares the second pass. Hashing a gradient only once in the update would miss a flip in the cache, so it keeps both hashes.
-Python's profile is flat: no function has a twentieth of it.
+Python's profile is flat.
+
+`make recall` with 64 tokens then caught 82% of 119 faults, and all 65 in products, with no false alarm. One further trial crashed or hung, and we did not look into it.
 
 ## Between the H200's prediction and 5%
 

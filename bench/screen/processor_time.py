@@ -53,7 +53,7 @@ def _read(file, scale):
 
 
 def measure(options, parallel, mode):
-    options.review = options.warm + 1
+    options.review = options.warm + 2  # The step between is timed.
     with turns.jobs(options, parallel, mode, ["deterministic", "audited"]) as jobs:
         for _ in range(options.review + 1):
             turns.steps_by_turns(jobs)
