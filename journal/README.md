@@ -118,6 +118,8 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Replaying updates](replaying-updates.md) |
 | | [Changes, build by build, up to 0.4.0.dev8](changes-build-by-build.md) |
 | | [What a step pays for](what-a-step-pays-for.md) |
+| | [Forty days of restarts](forty-days-of-restarts.md) |
+| | [Saving in the background](saving-in-the-background.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |
@@ -126,6 +128,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [The replay log on each host's own disk](the-log-on-own-disks.md) |
 | | [The log's pass, and the heap](the-logs-pass-and-the-heap.md) |
 | | [When the replay log is on](when-the-log-is-on.md) |
+| | [What the replay log costs](what-the-log-costs.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |
@@ -174,6 +177,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the cheaper step](independent-review-of-the-cheaper-step.md) |
 | | [An independent review of rescued updates, unclear sums and clearances](independent-review-of-the-later-step.md) |
 | | [An independent review of the cheaper step and the budget](independent-review-of-the-step-and-the-budget.md) |
+| | [An independent review of background saves, other ranks and delivery](independent-review-of-background-saves.md) |
 
 ## Bugs
 
