@@ -121,6 +121,9 @@ class Job:
             all_ = [i for i, each in enumerate(self._names) if each == name]
             index = sorted(all_, key=lambda i: lengths_s[i])[len(all_) // 2]
             row = {"phase": name, "each_s": [round(lengths_s[i], 3) for i in all_]}
+            row["each_rounds"] = [
+                max(rank["phases"][i].get("rounds", 0) for rank in self.ranks) for i in all_
+            ]
             row["ended_at_s"] = round(self._marks_s[index + 1] - self._marks_s[0], 3)
             if name in LEAST:
                 units_s = pass_s, round_s, self.probed("write_s")

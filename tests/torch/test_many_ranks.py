@@ -30,6 +30,7 @@ def test_a_job_with_inner_ranks_names_its_chip_looks_back_and_restarts(tmp_path)
     assert phases["step"]["tallies_s"]["count"] >= 12 * len(phases["step"]["each_s"])
     assert phases["step"]["first_90_percent"]["seconds"]["computing"] > 0
     counts = phases["step"]["counts"]
-    # It may be a step that notes its batch, or follows two samples in a row.
-    assert 1 <= counts["rounds"]["most"] <= 4 and counts["store_calls"]["all"] == 0
+    # A step has more if it notes its batch, or follows two samples in a row.
+    rounds = phases["step"]["each_rounds"]
+    assert (min(rounds), counts["store_calls"]["all"]) == (1, 0) and max(rounds) <= 4
     assert min(phases["start"]["counts"][each]["all"] for each in counts if each != "collectives")
