@@ -2,7 +2,8 @@
 
 **The problem.** Recovery had met only mock replayers and a few faults that we had chosen. `make recovery-campaign` draws them: an operator, a bit and a step, and a later step from which the same chip gets every product wrong.
 
-[The manual](../docs/recovery.md#results) has the counts. We wanted 50 unseen errors for each job, and stopped short for lack of time: at a load of over 100 on 32 cores, a case took three to five minutes.
+The first campaign had 126 cases, 53 of them unseen errors with default settings. [The manual](../docs/recovery.md#results) has the counts of the second, with new seeds, most of which ran before the fix of the export's mark below.
+In the first we wanted 50 unseen errors for each job, and stopped short for lack of time: at a load of over 100 on 32 cores, a case took three to five minutes.
 The cases ran at two commits of one morning, before the last fixes below. Those that were under way when we stopped are not counted.
 
 ## The design
@@ -11,13 +12,13 @@ The cases ran at two commits of one morning, before the last fixes below. Those 
 |---|---|---|
 | Which operators? | Any, under activation checkpointing. Four of the first five drawn errors did not count, as they were seen at once | No checkpointing, and in 85% of the cases only the model's own operators |
 | What does a case cost? | `torchrun` imports PyTorch once more for each rank, at about 7 s of processor time | One import, then a fork for each rank. The faulty chip is a dispatch mode, so TorchTitan runs uncompiled |
-| Which settings? | A job this small has no log by default, so it never looks back | Every other case forces the log on |
+| Which settings? | A job this small has no log by default, so it never looks back | One case in five forces the log on; at first every other did |
 
 ## What it found
 
 - A loop that imports the library only after `init_process_group` crashed its replayers. The campaign's script now imports it first.
 - In TorchTitan a real error was never confirmed, and its steps were done again. We first blamed one of its variables. In fact the audit itself opens PyTorch's library in a replayer's first replay, which counted as a file that the log lacks. A second host starts with just the step in question, so it never agreed.
-- One sound export kept its mark. Its attempt had saved no checkpoint, so the service had not heard of its chips, and other runs had accused some. We infer that cause from the rules. It came twice more in a later campaign, and once kept `status` at 1. A job now sends its chips with its last report, if no checkpoint has.
+- One sound export kept its mark. Its attempt had saved no checkpoint, so the service had not heard of its chips, and other runs had accused some. We infer that cause from the rules. It came four times in the second campaign, and once kept `status` at 1. A job now sends its chips with its last report, if no checkpoint has. Those four seeds then passed.
 - Our own check was wrong in 9 cases. It counted the mark of a wrong export that the rerun had moved aside, where it belongs. Those cases were judged again from their folders, and say so in the results.
 
 ## The time of a restart
