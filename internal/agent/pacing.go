@@ -22,7 +22,7 @@ const (
 	maxDoublings         = 4
 	slowCallFactor       = 20
 	maxBackOff           = 8 * time.Second
-	// maxOwnWait bounds a wait that the service has not asked for. The spools drain within about that after an outage.
+	// maxOwnWait bounds a wait that the service has not asked for, up to 20,000 hosts. The spools drain within about that after an outage.
 	maxOwnWait = 20 * time.Second
 )
 
@@ -39,8 +39,11 @@ func (n senders) spread() time.Duration {
 // delayAfter is delay after so many calls in a row got no answer. A service that cannot answer cannot ask for patience
 // either, and other jobs may be waiting for it too.
 func (n senders) delayAfter(failures int) time.Duration {
-	return rand.N(min(n.spread()<<min(failures, maxDoublings), maxOwnWait) + 1)
+	return rand.N(min(n.spread()<<min(failures, maxDoublings), n.longestWait()) + 1)
 }
+
+// longestWait grows with a huge job, whose hosts' retries would otherwise keep any service overloaded.
+func (n senders) longestWait() time.Duration { return max(maxOwnWait, time.Duration(n)*spreadPerHost) }
 
 // pollDelayAfter is added to that for a call that would only fetch feedback.
 func (n senders) pollDelayAfter(failures int) time.Duration {
@@ -52,7 +55,7 @@ func (n senders) pollDelayAfter(failures int) time.Duration {
 
 // pauseAfter is the least pause after a call that took some time. So the hosts ask less of a service that is slow.
 func (n senders) pauseAfter(took time.Duration) time.Duration {
-	return min(slowCallFactor*took, n.spread()<<maxDoublings, maxOwnWait)
+	return min(slowCallFactor*took, n.spread()<<maxDoublings, n.longestWait())
 }
 
 // pollInterval is the least time between two calls that only fetch feedback.

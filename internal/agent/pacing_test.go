@@ -109,3 +109,15 @@ func TestAHostMakesFewRoutineCallsAtOnceAndNoAccusationWaitsForThem(t *testing.T
 		}
 	})
 }
+
+func TestTheRetriesOfAHugeJobAreNoMoreThanThoseOfALargeOne(t *testing.T) {
+	for _, hosts := range []senders{16_384, 131_072} {
+		var sum time.Duration
+		for range hosts {
+			sum += hosts.delayAfter(maxDoublings)
+		}
+		if perS := float64(hosts) / (sum / time.Duration(hosts)).Seconds(); perS > 2500 {
+			t.Errorf("%d hosts make %.0f calls a second", hosts, perS)
+		}
+	}
+}
