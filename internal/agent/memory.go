@@ -69,7 +69,7 @@ func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name
 	if m.records[name] = parts; progress {
 		m.progress[name] = true
 	}
-	m.shipper.add(name, "", senders(reportOfHosts), progress, slices.ContainsFunc(parts, api.Accuses))
+	m.shipper.add(name, "", senders(reportOfHosts), progress, api.Accuses(slices.Concat(parts...)))
 	return name
 }
 

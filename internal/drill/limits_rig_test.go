@@ -216,8 +216,8 @@ func (r *rig) read(ctx context.Context) {
 }
 
 // saveUnder has every job save while a fault of the service begins. Once that returns, the first and the last job have a
-// chip err in each of some steps, and atFirst runs just before the first one's evidence is spooled. It returns how long the spools then took to drain, and the slowest verdict.
-func (r *rig) saveUnder(fault func(save func()), errors int, atFirst func()) (drained, slowest time.Duration) {
+// chip err in each of some steps, and atFirst runs just before the first one's evidence is spooled. It records the slowest verdict, and returns how long the spools took to drain.
+func (r *rig) saveUnder(fault func(save func()), errors int, atFirst func()) (drained time.Duration) {
 	ctx, end := context.WithCancel(r.Context())
 	var jobs, saves, verdicts sync.WaitGroup
 	atFirst = sync.OnceFunc(atFirst)
@@ -269,11 +269,17 @@ func (r *rig) saveUnder(fault func(save func()), errors int, atFirst func()) (dr
 		saves.Wait()
 	})
 	close(erring)
-	drained = r.until("the spools drain", func() bool { return r.fleet.IsDrained() || ctx.Err() != nil })
+	isDrained := make(chan struct{})
+	jobs.Go(func() {
+		defer close(isDrained)
+		drained = r.until("the spools drain", func() bool { return r.fleet.IsDrained() || ctx.Err() != nil })
+	})
 	allNamed := make(chan struct{})
 	go func() { verdicts.Wait(); close(allNamed) }()
 	select {
 	case <-allNamed:
+		r.record("the slowest verdict, s", slices.Max(slices.Collect(maps.Values(waits))).Seconds(), 3)
+		<-isDrained
 	case <-ctx.Done():
 	}
 	stopped := ctx.Err() != nil
@@ -284,7 +290,7 @@ func (r *rig) saveUnder(fault func(save func()), errors int, atFirst func()) (dr
 	for i, j := range r.jobs {
 		r.mustKnow(r.cluster.nodes[i%3], j, saved[i])
 	}
-	return drained, slices.Max(slices.Collect(maps.Values(waits)))
+	return drained
 }
 
 func (r *rig) isNamed(serial string) bool {

@@ -72,7 +72,7 @@ func TestLimitsOfFiftyRunsAfterAnOutage(t *testing.T) {
 	r.restartUntil(starts)
 	r.startHosts()
 	for range sized(trials, 1) {
-		drained, slowest := r.saveUnder(func(save func()) {
+		drained := r.saveUnder(func(save func()) {
 			for _, n := range r.cluster.nodes {
 				defer n.Freeze()()
 			}
@@ -80,7 +80,6 @@ func TestLimitsOfFiftyRunsAfterAnOutage(t *testing.T) {
 			time.Sleep(sized(12*time.Second, time.Second))
 		}, sized(10, 2), func() {})
 		r.record("the spools drain, s", drained.Seconds(), 30)
-		r.record("the slowest verdict, s", slowest.Seconds(), 3)
 	}
 }
 
@@ -91,10 +90,10 @@ func TestLimitsOfAMillionChipsWithTheLeaderPaused(t *testing.T) {
 	r.startHosts()
 	for trial := range sized(trials, 1) + 1 {
 		leader, before := r.cluster.nodes[r.leader()], r.ledgerMiB()
-		_, slowest := r.saveUnder(func(save func()) { save() }, sized(12, 2), func() {
+		drained := r.saveUnder(func(save func()) { save() }, sized(12, 2), func() {
 			time.AfterFunc(sized(10*time.Second, 2*time.Second), leader.Freeze())
 		})
-		r.record("the slowest verdict, s", slowest.Seconds(), 3)
+		r.record("the spools drain, s", drained.Seconds(), 0)
 		if grown := r.ledgerMiB() - before; trial > 0 { // The first also lists the start's chips.
 			if r.record("what a checkpoint and the verdicts add to the ledger, MiB", grown, 1); grown > 1 {
 				t.Errorf("a checkpoint added %.1f MiB", grown)
