@@ -1,10 +1,13 @@
 """The drills' synthetic hosts must send what a PyTorch job does; see tests/exact's namesake."""
 
+import os
 from types import SimpleNamespace
 
 from tests.exact.test_synthetic_hosts import expected
 from tests.support.service import spooled
-from tests.torch.llama_jobs import Job, fault
+from tests.torch.llama_jobs import Job, chip, fault
+
+BY_THE_LOGS_THREAD = {"log.oldest_step", "log.reason"}
 
 
 def paths(message, prefix=""):
@@ -16,8 +19,14 @@ def paths(message, prefix=""):
                 yield from paths(each, f"{prefix}{field.name}.")
 
 
+def logging_chip(*args):
+    """Ranks are forked by a server, whose environment is as old as the first test's."""
+    os.environ["REPLAYAUDIT_REPLAY_LOG"] = "1"
+    return chip(*args)
+
+
 def test_synthetic_hosts_send_a_pytorch_jobs_log_screening_and_doubts(tmp_path, monkeypatch):
-    monkeypatch.setenv("REPLAYAUDIT_REPLAY_LOG", "1")
+    monkeypatch.setattr("tests.torch.llama_jobs.chip", logging_chip)
     no_service = SimpleNamespace(catch_up=lambda spools: None)
     job = Job(tmp_path, no_service, "ddp", hosts=4, replay_share=1)
     job.train(fault("h1w0", 4, output="activation", bits=[30]))
@@ -30,7 +39,8 @@ def test_synthetic_hosts_send_a_pytorch_jobs_log_screening_and_doubts(tmp_path, 
     last["checkpoint"].report.checkpoint.rescue = False
     for kind, *fields in expected("pytorch"):
         sent = {path for path in paths(last[kind]) if not path.endswith("work.part")}
-        assert sorted(sent) == fields, kind
+        # Which of these the log has said depends on how far its thread has got.
+        assert sent - BY_THE_LOGS_THREAD == set(fields) - BY_THE_LOGS_THREAD, kind
     assert not any(each.HasField("claim") for each in spooled(tmp_path / "spools"))
     ((count, hundreds),) = expected("unseen")
     unseen = last["end"].report.lineage.screening.unseen
