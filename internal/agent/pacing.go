@@ -42,6 +42,14 @@ func (n senders) delayAfter(failures int) time.Duration {
 	return rand.N(min(n.spread()<<min(failures, maxDoublings), n.longestWait()) + 1)
 }
 
+// delayIfHuge is the least wait after being turned away so many times in a row. A node's line is too short for a huge job.
+func (n senders) delayIfHuge(times int) time.Duration {
+	if n.longestWait() == maxOwnWait {
+		return 0
+	}
+	return n.delayAfter(times)
+}
+
 // longestWait grows with a huge job, whose hosts' retries would otherwise keep any service overloaded.
 func (n senders) longestWait() time.Duration { return max(maxOwnWait, time.Duration(n)*spreadPerHost) }
 

@@ -135,7 +135,7 @@ func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 
 // ship calls the service until ctx ends: when a record is due, and otherwise now and then for feedback.
 func (s *shipper) ship(ctx context.Context) {
-	failures, callAt, refused := 0, time.Now(), false
+	failures, turnedAway, callAt, refused := 0, 0, time.Now(), false
 	if records, _ := s.waiting(); len(records) > 0 {
 		callAt = callAt.Add(maxPollInterval)
 	}
@@ -146,7 +146,12 @@ func (s *shipper) ship(ctx context.Context) {
 			return
 		}
 		var pause time.Duration
+		if err == nil {
+			turnedAway = 0
+		}
 		if wait := api.WaitIn(err); wait > 0 {
+			turnedAway++
+			wait = max(wait, s.currentJobSize().delayIfHuge(turnedAway))
 			s.deferReports(wait)
 			callAt = time.Now().Add(max(urgentPause, s.pollInterval(wait)))
 			continue
