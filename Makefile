@@ -346,7 +346,7 @@ scale: all
 	done
 
 # The service's limits at full size: long histories, fifty runs after an outage, and a million chips; see docs/results.md.
-# About 40 minutes on 32 idle cores. For one: make limits ONLY=Fifty
+# It needs 32 idle cores and 64 GB, and over 40 minutes. For one: make limits ONLY=Fifty
 .PHONY: limits
 limits: all
 	go test -run 'TestLimits.*$(ONLY)' -count 1 -timeout 3h -v ./internal/drill -full

@@ -23,7 +23,7 @@ On a busier machine the same trial left 16,395 and 16,264 reports waiting. Each 
 | step | result |
 |---|---|
 | A host makes two routine calls at once, and its own waits end after 20 s in place of 30 | Drained in 22 s on that machine, and in 21 s on an idle one. The two were not measured apart |
-| 16,400 separate agents and three nodes, all on eight cores | No drain in two minutes, with the leader changing. The senders were starved too, so those runs are void |
+| 16,400 separate agents and three nodes, all on eight cores | No drain in two minutes, with the leader changing. Those runs are void: the senders were starved, and [some ignored every back-off](forty-days-of-restarts.md#wrong-guesses) |
 | And a large job's routine calls ask a second node after 2 s in place of 0.8, and calls for feedback back off up to 50 s | Not tried on eight cores. On 22 they drained in 7.6 to 10.5 s |
 
 Our first runs of the separate agents spent half their time in the kernel. We took that for the search for a free port, and gave each host a loopback address of its own.

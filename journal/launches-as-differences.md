@@ -36,6 +36,6 @@ With the real agent's code for 16,384 hosts, a restart with a checkpoint, eight 
 
 **A start's cost still grows,** fourfold over ten times the history. Each accusation or repair goes over all listed checkpoints two or three times (35% of the leader's time), and each certificate traces its whole ancestry.
 The latter makes a rejoin quadratic, and is a third of it at 3,000 starts. So 4,096 chips miss the aim of 2 s and 131,072 that of 5 s, and we expect ten times that history to take minutes. A tracer that outlasts entries would mend it.
-We did not try that, since a stale one would hide a taint.
+We did not try that, since a stale one would hide a taint. [Later we did](forty-days-of-restarts.md).
 
 Most of the 36 MiB is certificates. The index of chips has no limit but the quota, at about 90 bytes of memory for each 16 in the ledger.
