@@ -14,7 +14,7 @@ All runs shared 32 cores with other work, at a load of 100 to 160. The stories d
 
 | | what happened | now |
 |---|---|---|
-| wrong answer | A `break` between `optimizer.step()` and `scheduler.step()`, and then `finish`, certified a state from the middle of a turn. The restart ended on other bits, and `verify` suspected healthy chips. The last step's checkpoint had brought this | mended |
+| wrong answer | A `break` between `optimizer.step()` and `scheduler.step()`, and then `finish`, certified a state from the middle of a turn. The restart ended on other bits, and `verify` suspected healthy chips. The last step's checkpoint had brought this | mended, but [not for what changes only in some turns](bugs/a-turn-that-is-left-halfway-is-saved.md) |
 | wrong answer | The first cure missed a turn that ends by writing its weights, as a clamp does | mended |
 | wrong answer | A start on other ranks overwrote the note of a checkpoint's first batch. After 3, 2 and 3 ranks, other data was not refused | mended |
 | needless stop | `supervise` gave up if just the last ask of `--hosts-from` failed, though the one before had listed enough hosts | mended |
@@ -22,8 +22,8 @@ All runs shared 32 cores with other work, at a load of 100 to 160. The stories d
 
 ## What held, outside the stories
 
-- **Read-backs.** Five times a rank was killed or had one I/O error while TorchTitan's asynchronous save was read back. The checkpoint before stayed on offer, and each job ended on the unaudited weights.
-  So did 15 such faults under `Trainer` and Lightning, which have since gone back to reading in place.
+- **Read-backs.** Five times a rank was killed or had one I/O error as TorchTitan's asynchronous save was read back, or its step log written. The checkpoint before stayed on offer, and each job ended on the unaudited weights.
+  So did 14 such faults and alarms under `Trainer` and Lightning, which have since gone back to reading in place.
 - **Data of 39c9aea7.** A DDP and an FSDP2 run, each with its own ledger, a proved copy and a named chip, gave the same checkpoints and verdicts. They restarted to the reference's bits, and were proved and delivered. So was a `Trainer` run that had been killed.
   Their old replay logs clear no step, even under DDP, as the changelog says.
 - **`deliver`** refused runs that had raised, been interrupted or left their loop just after a checkpoint. It gave the exact state dict of a model with tied, transposed and channels-last weights, after a change of ranks.
