@@ -178,6 +178,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of rescued updates, unclear sums and clearances](independent-review-of-the-later-step.md) |
 | | [An independent review of the cheaper step and the budget](independent-review-of-the-step-and-the-budget.md) |
 | | [An independent review of background saves, other ranks and delivery](independent-review-of-background-saves.md) |
+| | [An independent review of replayed updates](independent-review-of-replayed-updates.md) |
 
 ## Bugs
 

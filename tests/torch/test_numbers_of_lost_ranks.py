@@ -1,10 +1,8 @@
-"""A restart on fewer ranks refuses to drop a tensor that each rank's optimizer has of its own."""
+"""A restart on fewer ranks refuses to drop a value that each rank's optimizer has of its own."""
 
-import pytest
 import torch
 from torch.distributed.fsdp import fully_shard
 
-from tests.support.open_bugs import StillOpenError, promise
 from tests.torch.small_jobs import mlp, run
 
 
@@ -31,6 +29,5 @@ def test_an_optimizers_tensor_of_a_rank_that_is_gone_is_not_dropped(tmp_path):
     assert is_refused(tmp_path, in_a_tensor=True)
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="those numbers are not compared")
-def test_nor_is_its_plain_number(tmp_path):
-    promise(is_refused(tmp_path, in_a_tensor=False))
+def test_an_optimizers_plain_number_of_a_rank_that_is_gone_is_not_dropped(tmp_path):
+    assert is_refused(tmp_path, in_a_tensor=False)

@@ -150,7 +150,16 @@ def _summary(small_state: dict[str, Any], sources: str, layout: dict[str, Any]) 
     extra = small_state["extra"].items()  # Some ranks may have a value that others lack.
     names = {f"extra.{name}": sorted(dict(leaves_of("", each))) for name, each in extra}
     values = names | _values(small_state) | _generators(small_state["chance"])
+    values["numbers in the optimizer's state"] = _without_tensors(layout["optimizers"])
     return {_HELD: held} | _fingerprints(values)
+
+
+def _without_tensors(layout: Any) -> Any:
+    if layouts.is_description(layout):
+        return None
+    if isinstance(layout, dict):
+        return {key: _without_tensors(each) for key, each in layout.items()}
+    return list(map(_without_tensors, layout)) if type(layout) in (list, tuple) else layout
 
 
 def _values(small_state: dict[str, Any]) -> dict[str, Any]:
