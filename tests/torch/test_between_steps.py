@@ -299,7 +299,10 @@ class ReadError(BaseException):
 
 
 @pytest.mark.parametrize("script", REPORTS + STEERS)
-def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, script):
+def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, monkeypatch, script):
+    # The other tests that this process has loaded are not files of this script.
+    monkeypatch.setattr(feedback, "_other_readers", lambda *_: frozenset())
+
     def read():
         frames, frame = [], sys._getframe(1)
         while frame.f_code.co_filename == str(path):
