@@ -44,8 +44,8 @@ def hangs(make, draws, spec, whole):
 
     with (
         open(Path(newest, "__1_0.distcp"), "r+b", buffering=0) as file,
-        hanging(job.folder if whole else Path(newest)),
         cluster.random_faults(draws, at_once=True),
+        hanging(job.folder if whole else Path(newest)),  # A killed node may not exit until it ends.
     ):
         file.write(b"rot!")
         time.sleep(3)  # A node may go by a look that it has just had.
