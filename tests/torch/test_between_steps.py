@@ -6,6 +6,7 @@ import math
 import runpy
 import sys
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -301,7 +302,9 @@ class ReadError(BaseException):
 @pytest.mark.parametrize("script", REPORTS + STEERS)
 def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, monkeypatch, script):
     # The other tests that this process has loaded are not files of this script.
-    monkeypatch.setattr(feedback, "_other_readers", lambda *_: frozenset())
+    readers, tests = feedback._other_readers, str(Path(__file__).parents[1])
+    others = lambda *given: {each for each in readers(*given) if not each.startswith(tests)}  # noqa: E731
+    monkeypatch.setattr(feedback, "_other_readers", others)
 
     def read():
         frames, frame = [], sys._getframe(1)
