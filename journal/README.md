@@ -120,6 +120,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [What a step pays for](what-a-step-pays-for.md) |
 | | [Forty days of restarts](forty-days-of-restarts.md) |
 | | [Saving in the background](saving-in-the-background.md) |
+| | [Leads after 0.4.0.dev9](leads-after-0.4.0.dev9.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |

@@ -63,3 +63,15 @@ func TestARunWithADoubtOrAnOpenCaseIsNotCalledHealthy(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugARepairAnswersNoCaseWithSeveralSuspects(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write(untraced("run", 5, 0, 1, 2)...)
+	c.write(fixture.Inquest("run", 6, 2)...)
+	c.awaitVerdict(0, "run")
+	c.drain()
+	expect(t, "repair h2 --note swapped"+c.service, 0)
+	said, err := command("status", "run", c.service[1:]).Output()
+	fixture.StillOpen(t, err != nil && strings.Contains(string(said), "! unresolved at step 5"))
+}
