@@ -41,7 +41,7 @@ The seconds before are from [the first run of 4,096 ranks](where-the-time-goes.m
 | DDP's first step is not run twice if its buckets were restored | 34 collectives; 28, and 3 rounds and one pass fewer | Not told apart |
 | Short known sums and trials start together | The same collectives | 5.1 s in a sample; 2.0. About 13 in a first step; 8.5 |
 | A replayer reads 64 ranks' logs at once, and ahead | | 19 ms for each rank and step at 512 ranks; 1.2 at 4,096 |
-| After a restart a sum is tried once, if that gives the bits in the step log | 28 collectives; 23. With four stages, 20 fewer | It came after the run below |
+| After a restart a sum is tried once, if that gives the bits in the step log | 28 collectives; 23. With four stages, 20 fewer | It came after that run; see 16,384 ranks |
 
 **Checksums cannot ride in the tally,** as we had meant. They are 16 bytes for each 4 kB of a gradient, and belong to one group. To send them earlier costs nothing, and a wrong guess of the last sum costs one more small all-reduce.
 
@@ -71,9 +71,35 @@ The chip was named in its step, a spare cleared its 22 steps, and the restart ac
 The verdict came 5.3 s after the flip. **Both limits are missed:** the audit adds 22 s to a restart and not 5, and its first step costs nine quiet steps and not three.
 A quiet step has fewer sums than in the earlier runs, and is 1.8 times the unaudited one, where it was 1.3 to 1.5. The unaudited job never waits for its slowest rank, and the log is on.
 
+## 16,384 ranks, whole
+
+The same story held, in a shorter run: a checkpoint at step 5, a flip in step 7, a look back at 6 steps, and a restart that ended on the unaudited weights at step 9.
+This is one run, of b58503d0, as 2,048 hosts on the same number of machines, so sixteen ranks shared a core (`ranks-16384.jsonl`). We tried nothing larger.
+
+| phase | seconds | collectives | rounds | file operations | the longest waits |
+|---|---|---|---|---|---|
+| Unaudited step | 2.9 | 5 | | | |
+| Quiet step | 9.1 | 10 | 2 | 4 | Only two were run. In the one shown, 4.2 while rank 0 noted the batches |
+| Sampled step | 21.9 | 45 | 11 | 10 | |
+| Checkpoint, as training sees it | 2.6 | 0 | 8 | 0 | |
+| Start, with checkpoint 0 | 89 | 0 | 48 | 35 | |
+| Its first step | 46 | 77 | 23 | 4 | 10.2 for trials and known sums |
+| Faulty step, inquest and rescue | 89 | 10 | 37 | 13 | 28 for the save before |
+| Look back, 6 steps, one replayer | 436 | | | | It had used 169 s of processor time after 330 s |
+| Restart | 88 | 0 | 40 | 46 | 10.5 in the store, 9.8 for `resume`, 6.5 for the roster |
+| Its first step | 32 | 57 | 25 | 6 | 3.2 for trials and known sums, now that the log has the plans |
+
+The verdict came 12.5 s after the flip. A rank's rounds and store calls are those of 12 ranks. But the store and the storage serve all ranks, so a restart took four times as long as at 4,096. A rank's bytes grew as much, with the roster.
+
+**The storage was the wall.** The restart's second step took 68 s, of which 50 were rank 0's one synced note of a passed sample. All ranks had just begun their log files, which is our guess at the cause.
+When the job had been over for 10 s, 427 records were still in the spools, though the last checkpoint had its certificate. We did not see how long they took.
+
+In none of these runs did a host run `doctor` as it started, since the library was not installed as a package there. Nor did any machine fail.
+
 ## What is left
 
 - A round costs 0.12 to 0.3 s here, so a restart's 40 miss its limit by themselves. Most are refusals that almost never fire. They could share a few rounds.
+- Training waits while rank 0 writes small notes: of a passed sample, of the batches and of DDP's buckets. They belong on a thread.
 - Rank 0 runs six commands in turn. One question to the service could answer them all.
 - A replayer still opens every rank's log. Ranks could log in blocks.
 - Each host's first rank lists `attempts/` at a start, and rank 0 reads every launch's chips at a conviction. Both grow with the run's history.
