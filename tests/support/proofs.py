@@ -83,7 +83,10 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
     assert errors(REPLAYAUDIT_HOST="new{rank}") == {""}
     with following(job, errors) as verify:
         assert verify(bad, "v") == {""}
-    assert job.grades[bad.name] == "clean" and not list(job.output.rglob(f"*{MARK}"))
+    assert job.grades[bad.name] == "clean"
+    # Only the wrong export has a mark, if the job has moved that aside and not written over it.
+    aside = job.output.rglob("replayaudit-previous/before-*/*/replayaudit-weights")
+    assert set(job.output.rglob(f"*{MARK}")) == {each.with_name(MARK) for each in aside}
 
 
 @contextlib.contextmanager

@@ -2,14 +2,14 @@
 
 import pytest
 
-from replayaudit.torch import audit
+from replayaudit.torch import step_audit
 from tests.torch.small_jobs import mlp, run
 
 
 def fails_to_start(me):
     with pytest.raises(ValueError, match="replay_share"):
         me.train(mlp(), replay_share=2)
-    audit._close_open_loops()
+    step_audit._end_open_audits()
 
 
 def test_an_audit_that_failed_to_start_adds_no_error_at_exit(tmp_path):
