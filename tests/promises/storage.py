@@ -44,9 +44,10 @@ def hangs(make, draws, spec, whole):
 
     with (
         open(Path(newest, "__1_0.distcp"), "r+b", buffering=0) as file,
-        cluster.random_faults(draws, at_once=True),
+        contextlib.ExitStack() as faults,
         hanging(job.folder if whole else Path(newest)),  # A killed node may not exit until it ends.
     ):
+        faults.enter_context(cluster.random_faults(draws, at_once=True))
         file.write(b"rot!")
         time.sleep(3)  # A node may go by a look that it has just had.
         seen, end = set(), time.time() + HANG_S

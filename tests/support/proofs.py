@@ -85,7 +85,8 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
         assert verify(bad, "v") == {""}
     assert job.grades[bad.name] == "clean"
     # Only the wrong export has a mark, if the job has moved that aside and not written over it.
-    aside = job.output.rglob("replayaudit-previous/before-*/*/replayaudit-weights")
+    aside = list(job.output.rglob("replayaudit-previous/before-*/*/replayaudit-weights"))
+    assert all(int(each.parent.name.rpartition("-")[2]) >= flip_step for each in aside)
     assert set(job.output.rglob(f"*{MARK}")) == {each.with_name(MARK) for each in aside}
 
 
