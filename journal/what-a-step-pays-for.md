@@ -79,3 +79,19 @@ These are **predicted** points, by `estimate` for a quarter of the 70B job's lay
 | The replay log | 1.6 | |
 
 So the device's own work is 5.9 points before the log, at the memory's full speed. No change to the host's code reaches 5%.
+
+## The whole table, afterwards
+
+These are the medians of three runs with the budget, in % added. The two columns are from different machines of one kind, and each ran by turns with dd73e34e, not with the other.
+
+| job | db66c6f6 | 2042623d |
+|---|---|---|
+| Width 4,096; its peak memory | 6.3; 32 | 3.7; 0.1 |
+| Eager, width 1,024 | 9.4 | 7.9 |
+| Experts | 5.7 | 4.9 |
+| DDP | 10.3 | 11.6 |
+| One rank of 256 | 6.4 | 4.0 |
+| Width 1,152, not tuned to | 7.3 | 11.2 |
+
+The first job now sheds: it has checksums in 63 to 77% of its steps, where it had them in all. With every check it went only from 7.0 to 5.8, so about half of its gain is paid for in coverage.
+DDP's log has come on. We do not know why the last job got worse; its single rounds range from 8 to 16.

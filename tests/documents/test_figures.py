@@ -25,8 +25,16 @@ def test_the_readme_repeats_the_summary_and_every_file_named_is_kept():
     assert set(RESULT_FILE.findall(results)) - kept == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it adds more")
-def test_the_pytorch_audit_adds_at_most_5_percent():
+def worst_percent(what):
     rows = table_under("Results", (ROOT / "README.md").read_text())
-    (row,) = (each for each in rows if "PyTorch: time added" in each)
-    assert float(row.split("|")[2].partition("%")[0]) <= 5
+    (row,) = (each for each in rows if what in each)
+    return max(map(float, re.findall(r"([\d.]+)%", row)))
+
+
+def test_the_audit_adds_at_most_5_percent_to_the_widest_llama():
+    assert worst_percent("PyTorch: time added") <= 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it adds more")
+def test_the_audit_adds_at_most_8_percent_to_smaller_llamas():
+    assert worst_percent("smaller Llamas") <= 8
