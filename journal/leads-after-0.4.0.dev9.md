@@ -17,6 +17,7 @@ Each was seen or reasoned, and not followed up.
 
 ## Reasoned
 
+- A job with tiny steps that is killed two steps after a save can lose that save, which is still in the background. Where a save in place is quick, the background gains nothing.
 - Under the launcher no update has a ballot, since its hook that refuses unaudited optimizers is no `StepWatcher`. So a replicated update that is wrong twice alike stops the job, but may name nobody. c442906a wrapped that hook.
 - A loop on Accelerate with `shuffle=True` and no seedable sampler is refused at a restart after its first epoch, since Accelerate does not save that generator.
 - The framework tests' own adapter now reads back in the background, so no kill test strikes an asynchronous save that is read back in place.
