@@ -143,7 +143,8 @@ func (l *look[T]) start() {
 			l.goodUntil = now.Add(2 * (rest + usual))
 		}
 		if l.took[0] > quickLook && now.Sub(l.askedAt) < sweptFor {
-			l.sweep = time.AfterFunc(rest, l.again)
+			// Timers that are due at once crash Go's race detector under synctest, if several are made together.
+			l.sweep = time.AfterFunc(max(rest, time.Millisecond), l.again)
 		}
 	}(l.read)
 }

@@ -432,6 +432,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A test raced with its own timer](a-test-raced-with-its-own-timer.md)
 - [A thousand restarts put a sound run in doubt](many-restarts-put-a-run-in-doubt.md)
 - [A thread that drew from `random` tainted a healthy Lightning job](a-threads-draw-taints-a-lightning-job.md)
+- [A timer that was due at once crashed the race detector](a-timer-that-is-due-at-once-crashes-the-race-detector.md)
 - [A turn that was left halfway got a checkpoint](a-turn-that-is-left-halfway-is-saved.md)
 - [A verifier could delete the run's files if the spool's folder held them](verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier could not use a spool that only its script names](verifier-cannot-use-the-scripts-spool.md)
