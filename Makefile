@@ -37,9 +37,9 @@ COMPILE := .venv/bin/python -W ignore -c 'import compileall, sys; compileall.com
 torch: all .venv/.torch
 
 # Builds, and then tests, side by side. CI adds MORE targets; see .ci/run.
-test:
-	$(MAKE) --no-print-directory -j4 --output-sync $(sort $(foreach target,lint $(MORE),$(NEEDS.$(target))))
-	.venv/bin/python -m tests.side_by_side lint test-python test-judge test-service $(MORE)
+test: .venv/.locked
+	.venv/bin/python -m tests.side_by_side lint test-python test-judge test-service $(MORE) \
+		--after $(foreach target,lint $(MORE),$(NEEDS.$(target)))
 
 NEEDS.lint := torch go-tests-built
 NEEDS.test-frameworks := deepspeed-compiled titan-compiled
@@ -47,9 +47,8 @@ NEEDS.docs := build/docs-tools/.installed
 NEEDS.check-dist := build/dist-tools/.installed
 
 # Lint, and a few tests of each part.
-quick:
-	$(MAKE) --no-print-directory -j2 --output-sync torch go-tests-built
-	.venv/bin/python -m tests.side_by_side lint quick-python quick-go
+quick: .venv/.locked
+	.venv/bin/python -m tests.side_by_side lint quick-python quick-go --after $(NEEDS.lint)
 
 .PHONY: quick-python quick-go go-tests-built test-judge test-service
 quick-python: torch
@@ -84,7 +83,7 @@ PYTEST := .venv/bin/pytest -q --dist load --maxschedchunk 1
 workers = $(or $(JOBS),$$(( ($$(nproc) + $(1) - 1) / $(1) )))
 
 test-python: torch
-	$(MAY_MOUNT) $(PYTEST) -n $(call workers,3)
+	$(MAY_MOUNT) $(PYTEST) -n $(call workers,2)
 
 .venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
 	rm -rf .venv-frameworks
@@ -102,7 +101,7 @@ titan-compiled: torch .venv-frameworks/.installed
 
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
-	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) $(PYTEST) -n $(call workers,6) tests/frameworks $(ARGS)
+	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) $(PYTEST) -n $(call workers,4) tests/frameworks $(ARGS)
 
 # 100 jobs with drawn options, each killed, proved and given a fault; see tests/README.md. About 20 minutes on 8 cores.
 .PHONY: generated-jobs
@@ -191,7 +190,7 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[trainer]' psutil sdcguard torchao
+	build/lock/bin/pip install -q '.[trainer,s3]' psutil s3fs sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 
@@ -338,7 +337,7 @@ llama-drills:
 check-promises: torch
 	$(MAY_MOUNT) .venv/bin/python -m tests.promises $(if $(SEED),--seed $(SEED)) $(ARGS)
 
-# The service under synthetic hosts; see docs/drills.md. About 25 minutes on 32 cores.
+# The service under synthetic hosts; see scenarios/README.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
 	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
@@ -377,7 +376,16 @@ check-chart: all
 	GOBIN=$(CURDIR)/build/tools/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
 	PATH=$(CURDIR)/build/tools/bin:$$PATH tests/deployment/chart.sh
 
-# Upgrades three nodes one at a time under load, and restores an old backup. It builds old commits.
+# A Trainer job from its rehearsal to its delivery, outside the checkout: from the wheel, and from a git URL of HEAD.
+.PHONY: check-walk
+check-walk: torch dist
+	PYTHON=$(PYTHON) tests/deployment/walk.sh dist/*.whl
+	PYTHON=$(PYTHON) tests/deployment/walk.sh git+file://$(CURDIR)@$$(git rev-parse HEAD) first redone
+
+# Upgrades a loaded cluster node by node, and opens the backups, spools and runs of the commit FROM. It builds old commits.
+# For a part of the second line: ARGS='cluster trainer'
+FROM ?= bf99e795
 .PHONY: upgrade
-upgrade: all
+upgrade: torch dist .venv-frameworks/.installed
 	go test -tags upgrade -run Upgrade -count 1 -v ./cmd/replayaudit
+	PYTHON=$(PYTHON) tests/deployment/upgrade.sh $(FROM) dist/*.whl $(ARGS)

@@ -43,7 +43,7 @@ def build_kernels(root):
 def build_binary(root, version):
     binary = root / "bin" / "replayaudit"
     command = ["go", "build", "-trimpath", "-buildvcs=false", "-o", binary]
-    command += [f"-ldflags=-X {VERSION_VARIABLE}={version}", "./cmd/replayaudit"]
+    command += [f"-ldflags=-s -w -X {VERSION_VARIABLE}={version}", "./cmd/replayaudit"]
     subprocess.run(command, cwd=root, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
     return binary
 

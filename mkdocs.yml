@@ -10,28 +10,32 @@ nav:
       - Overview: README.md
       - Tutorial: docs/tutorial.md
       - docs/concepts.md
-  - Guides:
+  - Audit:
       - Trainer and other frameworks: docs/frameworks.md
       - Your own PyTorch loop: docs/pytorch.md
       - A trainer without PyTorch: docs/integration.md
+      - docs/checkpoints.md
+      - docs/object-stores.md
+      - docs/verify.md
+      - docs/delivery.md
       - examples/README.md
   - Operate:
       - docs/operations.md
       - docs/recovery.md
-      - docs/delivery.md
-      - docs/replay-log.md
       - docs/looking-back.md
+      - docs/replay-log.md
       - docs/runbook.md
       - docs/security.md
   - Reference:
       - docs/api.md
       - docs/python-api.md
-      - The screen: docs/screen.md
-      - The budget: docs/budget.md
+      - docs/screen.md
+      - docs/budget.md
       - docs/protocol.md
       - docs/drills.md
   - Results and limits:
       - docs/results.md
+      - docs/faults.md
       - docs/limits.md
       - docs/known-issues.md
       - tests/promises.md
@@ -41,6 +45,9 @@ nav:
       - CONTRIBUTING.md
       - SECURITY.md
       - tests/README.md
+      - scenarios/README.md
+      - proto/README.md
+      - tests/folders/README.md
   - Journal: []  # its entries, in the order in which its indexes list them
 
 validation:

@@ -1,11 +1,12 @@
 """Measures the replay log, and looking back against `verify`, on a small Llama.
 
     python bench/look_back.py log --width 256 --rows 2048
-    python bench/look_back.py clear --ranks 64 --steps 2000
+    python bench/look_back.py clear --ranks 64 --steps 2000 --verified 200
 
 `log` runs the job with its log off and on by turns, and gives rank 0's processor time, bytes and
 peak memory. `clear` runs it once, replays one rank's steps with one replayer and with eight, and
-proves the same steps as `verify` does. Its times leave out starting Python and importing PyTorch.
+proves the same steps as `verify` does, or only the first of them, which is a lower bound for all.
+Its times leave out starting Python and importing PyTorch.
 """
 
 import argparse
@@ -50,7 +51,8 @@ def worker(args: argparse.Namespace, root: Path, out: Path, rank: int, env: dict
     optimizer = torch.optim.AdamW(model.parameters(), 1.5e-4)
     marks = []
     with contextlib.suppress(SystemExit):
-        audit = Audit(model, optimizer, run="r", folder=root / "run", checkpoint_every=args.steps)
+        every = args.verified or args.steps
+        audit = Audit(model, optimizer, run="r", folder=root / "run", checkpoint_every=every)
         gradient = audit.gradient(lambda tokens: model(tokens, labels=tokens).loss.backward())
         for step in audit.steps(args.steps):
             marks.append(time.process_time())
@@ -112,12 +114,15 @@ def measure_clearing(args: argparse.Namespace) -> None:
 
     with tempfile.TemporaryDirectory() as name:
         root = (args.keep or Path(name)).absolute()
-        if not (last := root / f"run/attempt-1-step-{args.steps}").exists():
+        if not (root / f"run/attempt-1-step-{args.steps}").exists():
             root.mkdir(exist_ok=True)
             say("the job", *launch(args, root, args.ranks, HOST="h{rank}", REPLAY_LOG="on"))
-            say("verify", *launch(args, root, args.ranks, HOST="v{rank}", VERIFY=str(last)))
-        for replayers in [1, 8] * args.repeats:
+        for replayers in args.replayers * args.repeats:
             say(f"{replayers} replaying", *look_back(args, root, replayers))
+        if args.verify:
+            last = root / f"run/attempt-1-step-{args.verified or args.steps}"
+            times = launch(args, root, args.ranks, HOST="v{rank}", VERIFY=str(last))
+            say(f"verify of {last.name}", *times)
 
 
 def main() -> None:
@@ -127,6 +132,9 @@ def main() -> None:
     parser.add_argument("what", choices=["log", "clear"])
     for name, default in {"ranks": 4, "steps": 64, "width": 64, "rows": 512, "repeats": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--replayers", type=int, nargs="+", default=[1, 8])
+    parser.add_argument("--verify", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--verified", type=int, help="the steps to prove, if not all")
     parser.add_argument("--layers", type=int, default=2)
     parser.add_argument("--parallel", choices=["fsdp", "ddp"], default="fsdp")
     parser.add_argument(

@@ -12,7 +12,8 @@ from pathlib import Path
 from mkdocs.structure.files import File, Files, InclusionLevel
 
 ROOT = Path(__file__).parents[1]
-PAGES = ["*.md", "docs/*.md", "journal/**/*.md", "examples/README.md", "tests/**/*.md"]
+PAGES = ["*.md", "docs/*.md", "journal/**/*.md", "tests/**/*.md"]
+PAGES += ["examples/README.md", "proto/README.md", "scenarios/README.md"]
 PICTURES = ["docs/*.png", "docs/*.svg"]
 #: The path in a relative Markdown link.
 LINK = re.compile(r"(?<=\]\()(?!\w+:)[^)#\s]+")

@@ -32,6 +32,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Further reviews for 0.4.0.dev4](further-reviews-for-0.4.0.dev4.md) |
 | | [The work that did not land](the-work-that-did-not-land.md), and why CI refused it |
 | | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
+| | [One function decides whether a checkpoint may be used](one-function-decides-on-a-checkpoint.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
 | | [An origin that cannot be followed is in doubt](an-origin-that-cannot-be-followed.md), and a halt is lifted by naming a checkpoint |
 | | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
@@ -118,10 +119,14 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Replaying updates](replaying-updates.md) |
 | | [Changes, build by build, up to 0.4.0.dev8](changes-build-by-build.md) |
 | | [What a step pays for](what-a-step-pays-for.md) |
+| | [The costs that were still unmeasured](the-costs-that-were-unmeasured.md) |
 | | [Forty days of restarts](forty-days-of-restarts.md) |
 | | [Saving in the background](saving-in-the-background.md) |
-| | [Leads after 0.4.0.dev9](leads-after-0.4.0.dev9.md) |
+| | [Leads after 0.4.0](leads-after-0.4.0.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
+| | [A run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |
+| | [Object stores in Go](object-stores-in-go.md) |
+| | [Proofs and looking back on an object store](proofs-on-a-store.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |
 | | [Looking back where a replica has several ranks](looking-back-in-teams.md) |
 | | [Looking back: the log and the replayer](looking-back-log.md) |
@@ -141,8 +146,10 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
 | | [One test tree](one-test-tree.md), with the reviews' attacks in CI |
 | | [A faster CI](a-faster-ci.md) |
+| | [What an import replaces, and what reads old runs](what-an-import-replaces.md) |
 | | [Restoring the fault tests](restoring-the-fault-tests.md) that we had loosened, and [an independent review of them](independent-review-of-the-fault-tests.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
+| | [A manual of 20,000 words](a-short-manual.md), and [earlier results](earlier-results.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
@@ -180,6 +187,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the cheaper step and the budget](independent-review-of-the-step-and-the-budget.md) |
 | | [An independent review of background saves, other ranks and delivery](independent-review-of-background-saves.md) |
 | | [An independent review of replayed updates](independent-review-of-replayed-updates.md) |
+| | [An independent review for 0.4.0](independent-review-for-0.4.0.md) |
 
 ## Bugs
 

@@ -69,3 +69,22 @@ Keeping every result, and shedding only the operands' hashes, needs no assumptio
 ## Not known
 
 The events for a GPU have been tested only against a mock. The odds are measured on CPUs, where a failed checksum names its chip at once. On a GPU that takes a second error, which the formula allows for.
+
+## The floor, and the clocks, in 0.4.0
+
+Each step is drawn by itself from the run's secret, alike on all ranks, so a periodic fault is caught as often as any other.
+
+- A job whose checks fit its budget.
+- A run's first 1,000 steps, also if it begins from another run's checkpoint, and the first three after each start.
+- Each sampled step, and a drawn 2% of the others.
+- A job with a named chip or a lone suspect in it, until the repair. A lone suspect of another run counts if the service lists it as the job starts.
+- For 20,000 steps, a job with a host that any of the run's cases has suspected.
+- The levels `"full"` and `None`, and a job that is only `sampled` because the audit sees too few of its products.
+
+Products that activation checkpointing makes twice are compared in every step. If they are a share *t* of the job's products, and a share *s* of the steps have checksums,
+then *c* = *r* (*t* + (1 − *t*) *s*). The job counts *t* by number and by arithmetic, and takes the lower, on its weakest rank. For *r* it takes 0.99, or 0.84 at the level `"light"`, times the share of its matrices that it sees.
+
+Clocks run around the audit's own work in the drawn 2% of steps: wall clocks on a CPU, where the log's thread counts too, and events on a GPU, which are never waited for. Samples are timed as whole steps.
+Every 100 steps the ranks combine their medians, and choose one plan. A wrong clock can change that plan, but cannot take it under the floor. Checkpoints keep the costs for a restart.
+
+The clocks miss the service, checkpoints, and what the checks cost the job in its caches. So the audit aims at four fifths of the budget.

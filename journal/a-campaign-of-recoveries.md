@@ -2,7 +2,7 @@
 
 **The problem.** Recovery had met only mock replayers and a few faults that we had chosen. `make recovery-campaign` draws them: an operator, a bit and a step, and a later step from which the same chip gets every product wrong.
 
-The first campaign had 126 cases, 53 of them unseen errors with default settings. [The manual](../docs/recovery.md#results) has the counts of the second, with new seeds, most of which ran before the fix of the export's mark below.
+The first campaign had 126 cases, 53 of them unseen errors with default settings. [The manual](../docs/results.md#recovery) has the counts of the second, with new seeds, most of which ran before the fix of the export's mark below.
 In the first we wanted 50 unseen errors for each job, and stopped short for lack of time: at a load of over 100 on 32 cores, a case took three to five minutes.
 The cases ran at two commits of one morning, before the last fixes below. Those that were under way when we stopped are not counted.
 

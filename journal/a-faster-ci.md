@@ -51,3 +51,26 @@ The old fault is now a case of the test that allows either outcome. On a Xeon wi
 
 Side by side, the race detector caught a drill's proxy reading its jobs while they were being built. That takes a call before its own nodes exist,
 most likely from another drill's node to a port that had been reused. The proxy now ignores what it sees until the jobs exist.
+
+## Again, at 28 minutes
+
+By 0.4.0 the builds took about 5 minutes, and `test-python` and `test-frameworks` ended last. We ran a random 4% of the first and 7% of the second. By those, they need about 15,000 and 10,000 seconds of processor time.
+No file has most of that, and no function has a fifth of it. So we looked for idle cores, and for costs that every job pays.
+
+The machine had a load of 40 to 90 from other work, and **the whole CI was not timed.** Each figure is one run.
+
+| found | change | gain alone |
+|---|---|---|
+| No test began until TorchTitan's kernels and Go's race builds were compiled, which leaves most cores idle | `test-python` and `test-attacks` wait only for PyTorch | In a fresh clone with empty caches they began after 170 s, against 344 |
+| Each rank read all of PyTorch's kernels, which takes 0.12 s | The fork server reads them, and a rank keeps that list unless it has replaced one | 58 PyTorch tests took 233 s of processor time, against 246 beside them; 4 adversarial cases 38, against 45. That includes two more preloads, and one that we took out again |
+| A job in bfloat16 searched PyTorch's symbols 13 times | It searches twice | 0.12 s a rank, against 0.57 |
+| The walk through a script's objects decoded every function twice | It decodes only those that import or bind | 13 s for 68,975 functions, against 41, with the same answers. Decoding was 4% of a rank |
+| The frameworks had six processes, though the lanes' cores are free at the end | Eight | Not measured |
+| New long tests were not in `durations.json`, so they ran last | A test that is not listed goes by its file's longest | Not measured |
+| Each test's service left a ledger of 49 MB until the whole run had passed: about 40 GB | A passed test deletes it | |
+
+**Our wrong guess.** A profile put the reading of kernels at over a tenth of a rank, and we expected that gain. The first try gave 4%, since several test files define an operator, and that discarded the list. A second audit in one process still reads it again.
+
+The lanes still wait for all builds. Their ledgers run by the clock, and pip writes 6 GB.
+
+Left for later: the rest of that walk is about 15% of a framework's rank. A test waits about a second for its service's first election.

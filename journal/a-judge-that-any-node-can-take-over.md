@@ -24,7 +24,7 @@ in a job of 16 hosts and 7 µs in one of 16,384, most of which are dismissed by 
 
 ## Floods
 
-`TestFloods` has an inquest in every step. Without a limit means `maxCredit` set to 2^20. The test's
+`TestAFloodOfClaimsHidesNoSecondFaultyChip` has an inquest in every step. Without a limit means `maxCredit` set to 2^20. The test's
 fingerprints are short, so real cases take more bytes.
 
 | entries and bytes a step | without a limit | with it |

@@ -40,3 +40,10 @@ It now runs the module by name, and such a Python fails.
 
 **What is left.** A program that does not get `LD_PRELOAD`, as behind `ssh`, or that cannot load it: a static one, or one in a container without the library. Its write and the owner's own are the same call by the same user.
 Links would have saved two of the eight cases there, which does not pay for a second mechanism with state of its own. `tests/torch/test_remote_shells.py` has the expected failure.
+
+## What the view holds, in 0.4.0
+
+`verify` starts `COMMAND` in a mount namespace where everything is read-only but the proof's own folder and the spools (`REPLAYAUDIT_SPOOL` or the default, and the run's), which must not hold the run. The run's, output, working, home and temporary folders,
+and PyTorch's and Hugging Face's caches, get an overlay in memory, so writes there succeed and are lost; one with a mount beneath it stays read-only. Without root, a write beneath a folder of another user or group fails unless that is above one of these, or among the first 1,000 in one that is another's too. That view does not cross `srun`, `ssh` or a container's daemon,
+so a Python that has this package enters one of its own as it starts. Pass `REPLAYAUDIT_VERIFY` and `REPLAYAUDIT_RESUME` on to the workers. One that gets only the first is in a view from its import of `replayaudit.torch`, and one that gets only the second exits.
+A shell or any other dynamically linked program enters one too, if it also gets `LD_PRELOAD` and `_REPLAYAUDIT_PYTHON`. `srun` passes all four by default.

@@ -55,3 +55,20 @@ In the job, for a Llama of 80 layers and 1,047 modules, the first version took 7
 Opening that once cut 7,546 values to 3,172, and the time to 32 ms. Both are the best of 15 runs on a busy machine, whose load differed. The log's forecast does not count this time.
 
 A replayer could keep its walk from step to step, and would then be up to three times as fast on a small model. It was not built, since [the target](../docs/results.md#looking-back) is met without it.
+
+## What a replayer compares, in 0.4.0
+
+- The gradients, and all that the rank sent to other ranks.
+- The function's result, and what it wrote in its arguments.
+- What it wrote in the model's buffers and attributes, and in the variables that it names. A plain number that differs in every run, such as a timer, is left out.
+- The weights and the optimizer's state after the update, and all that the update sent. Unless a replica on another host made the same update by itself, it is repeated from its operators and summed gradients: by the replayer, or in a large job by a neighbour as the job runs.
+- What the script computed on the chip between steps, once a batch, the state or Python gets the result: up to 256 operators and 4 MiB.
+
+Larger work between steps, such as any pass of a model, is not replayed. It keeps the doubt if its result reaches a batch, a variable of the function, a weight or a rate.
+A number that leaves it through `item()` is followed through your script's source, and may end only in arithmetic, a message or a saved file. So an evaluation that is only logged costs no clearance, and one that sets the rate, picks the data or may stop the loop does.
+
+A replay begins with the step's weights, batch, random state, buffers and variables. It takes a buffer or another tensor from the log only if a logged step made it, or if another host had the same. So a table that the faulty chip got wrong earlier cannot match itself.
+Each record is checked against what the other ranks tallied in that step. A log that is cut, damaged or another run's clears nothing.
+
+- **Work that the audit cannot see:** before it starts, on other threads (but for products), in a kernel that bypasses PyTorch's dispatcher, and plain copies of over 512 KiB.
+- **First weights.** Step 1 stays in doubt if the replayer's script makes a shard that differs in only a few values. Weights from no seed, or from another rank, cannot be judged.

@@ -37,3 +37,28 @@ A checkpoint that has left its run's folder needs that folder, or must lose its 
 **Not covered.** Evidence that still waits in a spool of the origin's own service counts only once a command has started that service. A run whose own folder moves to another service takes nothing along but its notes.
 
 **Tests.** `origins_test.go` and `halts_test.go` in `cmd/replayaudit`, and `test_a_checkpoint_that_was_copied_out_alone_is_refused`.
+
+## What passes from run to run, in 0.4.0
+
+If both runs have the same service, any later doubt about the checkpoint that a new run began from makes the new run's doubtful too, until it is proved there. A later dispute of it disputes them, and a halt of its run puts them in doubt, even if they are `clean`.
+
+`resume`, `supervise` and a restarting job also read the doubts in the other run's folder, in case its evidence was lost and the nodes cannot see it.
+If the other run's folder is later moved or renamed, what is found or noted there reaches them once a job has started in it. A halt counts under all of the folder's names. A halt in a copy does not count while the original is there, and otherwise counts as after a move.
+If they have different services, as one-machine runs do, the new run's service reads the other's folder for each answer, and heeds the doubts, disputes, halts and proofs that are noted there.
+**So keep that folder in its place, or leave a link there.** While the service cannot see it, the new run's checkpoints are doubtful, even `clean` ones.
+So they are if the other run has ever had another shared service, which may know more than the folder. Use one service for both.
+
+**Weights alone bring their checkpoint's grade and marks too,** if another run audited it: those of TorchTitan's `initial_load_path`, Hugging Face's and PEFT's `from_pretrained` and `load_adapter`, Lightning's `load_from_checkpoint`,
+DeepSpeed's `load_module_only` and a Megatron `load` before the optimizer is made. Such a run can be proved once a `clean` copy has the same weights. So it is with a final model: `save_pretrained`, `save_16bit_model`, Lightning's saves without a grade and TorchTitan's last leave a note of their run in a folder `replayaudit-weights`.
+A file from a script's own `torch.save` or safetensors' `save_file` is noted in its run's folder, and counts once it is given to `load_state_dict`. That folder is found by an extended attribute of the file, or up to two levels above it.
+So do tensors from `safe_open`, and from the `state_dict()` of a model that was loaded in any of these ways.
+A module in `extra` counts like the model, and a script's later phase starts with the worst grade of its earlier ones.
+Weights that are loaded after the first step's gradient are vetted in the same way at the next checkpoint, and begin a new attempt. Copies of them count then only if their file was read since, and given to no other model.
+Of the run's own files, one counts if it is tainted, or from steps that a restart gave up. No proof covers those, so remove such files before a restart.
+If a full disk keeps a run from noting a file, a job that begins from it is refused.
+
+- **A new run learns another run's marks from that run's service or folder.** While a one-machine run's spools hold an unread finding, its heirs are in doubt.
+  A doubt that their common service has not heard of reaches it only if the nodes or `resume` can see the other run's folder. If neither can, the new run is in doubt until that checkpoint is proved, or an operator runs `replayaudit end` for the other.
+  A dissent in a copy of a run's folder reaches the original and its heirs only if all have one service.
+  A folder counts as unseen if it has over 1,024 origins or 8,192 notes, or once the folders of a run's origins have taken 3 s or had that many notes. `resume` reads the newest 64.
+- **A run's halts and disputes stay in its service's ledger.** Its folder notes only which ledger that is, and what it must have. A job under another service asks the former one as it starts, and learns nothing that is found later. If that is gone, the job goes on as after a restore. While its own service is away, a job restarts unasked, and `resume` judges what it saves.

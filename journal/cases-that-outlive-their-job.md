@@ -39,3 +39,14 @@ A certificate needs three hosts' word, so a job of three had none to spare. Lowe
 third's word. Instead each host shows its report's digest to the others, and the judge takes a host's word if two others
 relay it, as it does for the claims in a hearing. One host still cannot speak for another. What is lost is the cut-off
 host's own unsent alarm, as in any larger job; a grade never rested on that.
+
+## An exact job's open cases, in 0.4.0
+
+In an exact job (a PyTorch job's differs), a case that a crash cuts short stays open, and its claims stay in the run's folder. So do each attempt's
+order of data, and the rescue checkpoint, which is written before the witnesses begin. The next job that
+starts there replays the case first: it loads that checkpoint, runs the disputed step with the old data as an
+attempt that nothing descends from, and goes back to its own state. `Audit.settle` does only that, on
+spare machines. A job with too few hosts to convict leaves the case alone, unless it has as many as the case's own job had.
+
+There is no such checkpoint with `rescue` off, in a tainted job, within 50 steps of the last rescue, or where a writer's share of the state
+is over 32 MiB. Then the case is replayed when a job reaches its step with the same inputs. Otherwise it stays open, and blocks nothing.

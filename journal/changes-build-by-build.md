@@ -671,7 +671,7 @@ Nothing has run on a GPU. [The results](../docs/results.md) have the cost and th
 - **A new, much cheaper PyTorch engine:** [alarms in every step, and peers that replay sampled micro-batches](../docs/screen.md). It sees less than the old one, as listed below.
   `screen` (`light`, `standard`, `full`) and `replay_share` say what is checked. A job whose backward pass is not deterministic is accepted.
 - [TorchTitan](../docs/frameworks.md#torchtitan) is accepted with tensor, pipeline and expert parallelism, and with weights that get no gradient. A compiled pipeline with replicas no longer crashes in its first step.
-- `verify` proves the checkpoints of [all five frameworks](../docs/frameworks.md#verify), with the unchanged script. `verify --follow` and `supervise --verify` do so beside a live run. Proved step logs are pruned.
+- `verify` proves the checkpoints of [all five frameworks](../docs/verify.md), with the unchanged script. `verify --follow` and `supervise --verify` do so beside a live run. Proved step logs are pruned.
   A difference that witnesses cannot settle withdraws the later checkpoints until a second verifier does, **even if the first erred or read changed files.** With other arguments or modules than the run's, a difference records nothing. A proof ends with a sample, in case two chips share a defect.
 - **Healthy chips could be named** in a bfloat16 job with very small products, such as an expert's with one token, and float16 raised false alarms. Two kernels of a product are no longer compared.
 - **A healthy chip could be named** for a float8 product under a CPU's autocast. Witnesses now replay a call under the autocast that it had.
@@ -688,7 +688,7 @@ Nothing has run on a GPU. [The results](../docs/results.md) have the cost and th
 - A drill's Llama takes `recompute`, for activation checkpointing.
 - **Breaking:** `links_to_name` is gone. A chip that damages messages is named at its [third link](../docs/protocol.md#links), which takes four hosts, since two faulty chips could get a healthy one named at the second. Checking a ledger now reports an older verdict that rests on two links.
 - A run whose folder was restored from a snapshot no longer inherits a lost attempt's taints or certificates on new hosts, if the service answers at the start.
-- Without TLS, one flipped bit could get an intact record set aside, or change an answer. Every call and answer now has [a checksum](../docs/api.md#checksums), and so has the feedback file.
+- Without TLS, one flipped bit could get an intact record set aside, or change an answer. Every call and answer now has [a checksum](../proto/README.md#checksums), and so has the feedback file.
 - An idle node or agent uses a quarter of the processor time. A silent leader is replaced after 1 to 1.8 s (it was 0.8 to 1.6), and a node reads a checkpoint again at no more than 4 MiB a second.
 - An exact job that is `clean` takes a sample once in 199 steps, and not once in 50, unless `replay_share` is set.
 - A stand-in worker that is early at the tally begins its next step meanwhile. `Job.state` is never called between `update` and `commit` or `discard`.

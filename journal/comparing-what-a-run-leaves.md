@@ -65,3 +65,29 @@ But without reruns that one stopped the job, for "its gradients changed during a
 - A value computed from the batch *and* a coarse clock, which ticks in one rank's first run alone, looks like a one-off. So does a clock's branch that only binds such a variable to another value, and notes nothing. That rank is a suspect. Following origins and comparing writes both failed on it, and it has an expected failure. To suspect nobody would apply a miscount that a sample has seen. A trace of the run that trains would tell in eager code, at the cost of a trace in every sample; we did not build that.
 - A one-off in a whole number, or in DDP's first step, is not held against the chip.
 - Megatron's experts ran without its compiled router, which our stand-in for CUDA cannot compile.
+
+## What a sample compares, in 0.4.0
+
+Products, gradients and messages must be equal. A sample also compares what the marked function **leaves**: its result, its part of each sum over replicas, and the tensors and numbers that it changes in buffers, modules' attributes and the script's variables.
+Those may rightly differ, so a difference in them alone raises no alarm. Both chips trace the batch, and then:
+
+| found | result |
+|---|---|
+| A call had the same inputs, and gave another result | Witnesses replay it, and can name the chip |
+| Both traces compute one value from the batch or the weights, and just one chip left another, by the same writes. If the script asks `audit.replaying`, its first run does not count | That chip is a suspect, and the step is redone if it can be |
+| Neither, as for a timer, a cache, scratch memory or a metric of the rank | Nothing. That value is then looked into only once in 32 samples. With `replay_share=1`, one that is merely each rank's own is traced in every step |
+
+Products that only one rank computes, as for its log, are no difference if all other results, gradients and messages are the same.
+A difference is the script's only if a trace finds that the script makes another call, if the first run comes again bit for bit once a library's state is as it was before it, or if it shows on more replicas than one chip could reach, with no one host of three or more in all of them, and either in a start's first sample or after a sum over replicas.
+Any other stops the step, and every case that a sample began withdraws the checkpoints since the last one that passed.
+
+| a job that | is told so, keeps its alarms, and |
+|---|---|
+| has one replica | compares a second run with its first, and has other hosts replay single calls of a third, as far as `max_sample_bytes` allows. Only its certificates and last log line tell it |
+| depends on its rank, or on the order of a float sum over replicas | gets the same after two such samples. Until then its steps are applied. With two replicas, a tensor that depends on the rank looks like a fault, and must be passed as an argument |
+| has all replicas of some stage on one host | also has other hosts replay single calls. Only its certificates tell it |
+| holds other compiled graphs on some ranks | gets the same in that sample, without being told |
+| has a backward pass that is not deterministic | compares only the forward pass, and cannot become `clean`: `verify` refuses to start |
+
+Even in a sample: a one-off in a value that the function leaves, if that is a whole Python number, varies by itself or comes out as 0, or if the function asks `audit.replaying`; a Python number that it keeps in a library or adds to a class, variables of over 1 MiB, and all but a container's last 256 items; whatever the script computes outside the gradient and the update, such as a teacher's pass; an error that the chip repeats in what FSDP2 does to
+a shard after the sum; and a number that the host works out for a compiled optimizer, or for an update whose inputs no other rank has, as in a job of one rank. With two hosts, a number outside a stock optimizer's step that differs from the first update on counts as each rank's own. `verify` sees all of these.

@@ -30,3 +30,17 @@ step 0 and proved checkpoints. A job that resumes in the moment before the case 
 `supervise` restarts it, but it does not stop by itself.
 
 The tests are `test_named_chips.py` under `tests/exact` and `tests/torch`, and `doubts_test.go`.
+
+## The marks, in 0.4.0
+
+| after | its checkpoints are | and |
+|---|---|---|
+| any naming, or an unresolved case in training whose suspects are all on one host | **doubtful**, back to the attempt in which the chip joined, and in every later one that a suspect's host takes part in before its repair | not offered |
+| a sample that finds what the checks missed, even if the chip is only a suspect | **withdrawn**, back to the chip's last passed sample | not offered. That includes the rescue checkpoint, and all that a `repair` goes on to write |
+| in an exact job, a sample that differs, while its case is open | **withdrawn**, back to the older of the two chips' last passed samples | not offered, even if the job dies before the replays and its agents are away |
+| a verifier gets another result (a *dissent*) | **withdrawn**, from that step on | not offered. The chip that differs is a suspect, but no case is opened. A supervised job trains on, until two verifiers agree and a `clean` checkpoint comes before that step. If they agree against one host, the earlier checkpoints are doubtful. If what a checkpoint holds differs, only a proof of that very checkpoint gives it back |
+
+A naming, or a lone suspect that fails `check`, counts in every run that had the chip before its repair, under any host's name. For that, reports of unproved steps list the chips of their start, and the ledger has their lists ahead of the certificate. It stores a start as its difference from an earlier one, so in a job of over 8,192 chips the other hosts' parts wait until all are in, or none has come for two seconds.
+The unproved steps of a start that was never reported count as the work of every chip that another run accuses.
+Each start that descends from another run's checkpoint also lists that. While it is in doubt or disputed there, or noted as in doubt in that run's folder, so is what descends from it.
+A service that does not know that run goes by the notes in its folder, where a run's own service also keeps its disputes and halts. What it cannot follow it doubts, even if that is `clean`.

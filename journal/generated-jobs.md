@@ -38,3 +38,5 @@ The wrong check demanded an unaudited restart's weights of three ranks, though o
 A third run, with seed 730351 at 4c223188, proved all 100 as well. None was refused or left withdrawn, had a healthy suspect, or was wrongly `clean`. In 8 a first try withdrew and a later one gave back, 3 restarts needed `REPLAYAUDIT_CHECK_DATA=0`, and 2 had other bits, as without the audit.
 
 A fourth, with seed 270109 at 981278a3, had the same result for all 100. In 2 a first try withdrew and a later one gave back, 3 restarts needed `REPLAYAUDIT_CHECK_DATA=0`, and 1 had other bits, as without the audit.
+
+A fifth, with seed 446278912 at 9e0bf51e and under a load of 30 to 100, proved 97. The other 3 were loops that [the test killed in the middle of a background save](bugs/a-kill-between-two-reports-fails-a-test.md). In 4 a first try withdrew and a later one gave back, 2 restarts needed `REPLAYAUDIT_CHECK_DATA=0`, and 3 had other bits, as without the audit.

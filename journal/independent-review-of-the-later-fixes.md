@@ -35,7 +35,7 @@ Each section is as of its time. [The README](../README.md#known-issues) lists wh
 
 ## Origins, and the promises once more
 
-**Changed tests.** `test_nor_one_that_comes_after_it_has_begun` lost its expected failure and keeps its dissent. It is stricter.
+**Changed tests.** `test_a_new_run_gets_a_mark_that_its_origin_got_after_it_had_begun` lost its expected failure and keeps its dissent. It is stricter.
 
 **What held.** Three nodes give the same answers to concurrent questions about a chain of runs, before a dissent, after it and after a proof, with no data race. A doubtful heir keeps its pin. A disputed one has no pin and no `certified`, so retention that waits for certificates keeps everything. By reading: marks flow only to the run that names an origin, so an outsider cannot mark another's run, and a circle ends.
 

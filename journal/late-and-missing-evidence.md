@@ -82,3 +82,22 @@ attempt that begins after an ended one, if none of its evidence gets through. Le
 `supervise` leaves out a host that an unresolved case suspects alone, but only while a spare is left, and it says that there is no
 verdict. The suspect may be healthy, so the suspicion must neither end the run nor follow the host into others. In
 `scenarios/checks/lone-suspect.toml` the job used to stop 40 times on the same chip and be given up. Now it stops once.
+
+## Gaps in a lineage, and late evidence, in 0.4.0
+
+A lineage lists only its last 64 attempts, so workers also report it every 32 attempts, and the judge joins the lists. Taints, open cases, halts and doubts
+follow the whole ancestry. If those reports are missing, any earlier state of the same training may lie across the gap: what holds against one of them
+or against a step in the gap keeps the checkpoint from being recommended, until the reports arrive. A job sends lost ones again from its folder.
+
+If a file of an exact job does not match, the replicas copy that shard out too, and vote on the bytes that its writer had in memory. So a chip
+that spoils checkpoints is named like any other, and none is blamed for the storage. That case taints no step. Other hosts then write the state again
+under a new attempt, up to twice, unless the disk is full.
+
+| comes late | what is disputed |
+|---|---|
+| A case is convicted or unresolved | every checkpoint that descends from that step, in any attempt |
+| One host's report, with a checkpoint or without, says `tainted` | likewise, from its first bad step |
+| One host's report says that a file does not match | that checkpoint alone |
+| An alarm: a claim for training whose checks failed, a replica's that dissents, or one host's copy of a case file that finds fault | its descendants, for as long as the case is open. If it proves harmless they are offered again, and no dispute is appended |
+
+No later descendant is certified either. The *pin*, which tells the job's retention what to keep, moves back to the checkpoint that is offered instead.

@@ -29,3 +29,16 @@ A job that is refused erases the part of the note that it shares, such as a Slur
 
 **What still gets in.** A second experiment in one batch script and one output folder, if Slurm requeues the job between the two and the script then skips the first. With a fixed `--rdzv-id` and no logs, one whose first tries fail before the audit starts.
 Only the comparison of commands, in the first row above, could tell some of those apart, and it failed on the same cases. They are known issues.
+
+## What each request gets, in 0.4.0
+
+A script that trains a second model in one output folder is refused, since that would look like a restart.
+So is a Lightning or TorchTitan job that saves elsewhere than the run in its `default_root_dir` or `dump_folder`, until `REPLAYAUDIT_FOLDER` says which run it is. A logger's `version_N` does not count, but a folder named by the time does, and so does an online logger's id if there is no `default_root_dir`.
+
+| the job asks for | it gets |
+|---|---|
+| a restart, or the newest in its framework's own way: `True`, `get_last_checkpoint`, `"last"`, its own `last.ckpt`, no tag, or step -1 | the newest of its own grade that is in no doubt. Under `supervise` it always gets that, if there is one |
+| a checkpoint of this run, by its name | that one, with its history and its grade. It is refused if that is damaged, tainted, disputed or below `REPLAYAUDIT_ACCEPT`, if it is doubtful or withdrawn and you have not accepted that, or if the service cannot say and the last job did not descend from it |
+| a checkpoint that this run did not audit | that one if the run begins there: it is taken as given, like the weights at step 0, and the run earns `screened` at best. If another run's audit gave it a lower grade, the new run inherits that, and one that the other run no longer trusts is refused. It is refused if that run graded it below `REPLAYAUDIT_ACCEPT`, or if a file differs from that run's manifest, or has changed since this run began. Later it is refused |
+
+A path in `REPLAYAUDIT_RESUME` overrides the script, and counts as a name in this table. Once the job has saved, its retry by torchrun or Slurm goes on from there instead. Any other start obeys a path, or `from-scratch`, again.

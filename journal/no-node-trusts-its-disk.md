@@ -99,3 +99,24 @@ took the port of a node while it was down, so it could not return, and the rest 
 test process now has a loopback address of its own.
 
 These kill processes, so the page cache survives. They do not test that the right things are synced.
+
+## Who must answer, and what a node does by itself, in 0.4.0
+
+- **With no quorum, every disk is compared,** and the log that ends last starts a new generation. All must answer, because the silent node may be the only one that remembers.
+   That includes the nodes in `--cluster` that the best disk has never heard of, since it may date from before they joined. Those that it records as removed may stay silent, while its voters outnumber them and all have their disks.
+   They may have been added again since, so such a cluster grows by two only once every member has recorded that it grew by one.
+   A member answers from the address that the best disk has for it, or with a disk of this ledger from one that it never had. A machine that it replaced does not count.
+   The best log must also reach every node's high-water mark, and empty disks begin a ledger only after `ledger init`.
+
+| what happened | what the cluster does | what you do |
+|---|---|---|
+| A minority is down, paused or cut off | Carries on. Cut-off nodes take no evidence, and mark their answers as stale | Nothing |
+| A node returns, with its disk intact, old, damaged or empty | The leader admits it; it copies and checks the ledger, then votes and answers | Nothing |
+| Every disk is empty | Waits, since they may be lost ones | For a new service, `replayaudit ledger init --data DIR` on any one node, before or after it starts. That holds for an hour, and works once. Never put it in a start script |
+| A power cut of all | Waits for **every** node that is a member or in `--cluster`, compares their disks, starts from the best | Start them all |
+| A majority has restarted or is down, and some node stays away | Waits for that node | Bring it back, on an empty disk if its own is gone. An empty disk at a new address, or any at an address that the node has left, needs an override |
+| A majority of the disks is empty or damaged, or all are older than a node's high-water mark | Waits | Find a disk, or override or restore |
+| Bytes rot under a running node | Reads check their hashes, and all entries are checked every 10 minutes. The node leaves, and is readmitted with a good copy | Look at that disk |
+| A running node's log or database is deleted, or its storage is away | The node acknowledges nothing more, leaves within about a second, and says why. It joins again once its files are back | Put them back, or restart it |
+| Less than 128 MiB is free | That node refuses appends and hands over the lead | Make room |
+| The quota is reached (`--quota-gib`, 8) | Appends fail. Reads go on, but resume points and verdicts are marked stale. `status` reports trouble from 90% | Restart the nodes one at a time with a larger one |

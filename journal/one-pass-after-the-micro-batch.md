@@ -51,7 +51,7 @@ With products stubbed out, all that the audit adds to a step went from 185 ms to
 
 Added µs a step in the model, with neither exchange nor tally. Means over a run, audited and unaudited steps in turn:
 
-| width, rows | unaudited step | 8223030 | before this round | kept descriptions | **and all the rest** |
+| width, rows | unaudited step | 8223030 | before these changes | kept descriptions | **and all the rest** |
 |---|---|---|---|---|---|
 | 32, 16 | 360 | 760 | 1,020 | 350 | **275** |
 | 512, 16 | 5,300 | 2,640 | 3,690 | 2,640 | **2,340** |
@@ -84,7 +84,7 @@ once. Now it changes the fingerprint, like any other error there, and waits for 
 ## On an idle machine
 
 On 32 EPYC cores, 24 workers lose 75% at the default size, against 171% at 8223030. At width 512 they lose 23% against 23% with 16 rows, and **12% against 9%** with 1,024.
-One process on the Xeon had promised a gain there. **We tuned on one processor again.** We did not run the commit just before this round, so we cannot say whether the single pass lost on EPYC
+One process on the Xeon had promised a gain there. **We tuned on one processor again.** We did not run the commit just before these changes, so we cannot say whether the single pass lost on EPYC
 or only failed to pay for the checks that were added after 8223030.
 
 We also lost the headline. We planned for steps of 5 to 9 s, and ran four rounds at once. None ended within 860 s, and we saw that only after three tries. Run one round first.

@@ -107,3 +107,21 @@ now hardly cheaper to check than the sums.
 The Triton kernels now round the sums as they check them, which moves 6 bytes for each where it was 12. They divide A's inner side among programs, and take float8.
 **They have still never run on a GPU:** we asked for one three times, and got none. So their tiles are guesses, and we do not know whether cuBLAS's float32
 result keeps the job's bits. They pass in Triton's interpreter, and compile for Hopper with Triton 3.9 and with 3.6, which PyTorch 2.11 brings.
+
+## The checksums and their limits, in 0.4.0
+
+Products are nearly all of a step's arithmetic, so they get checksums. For C = A·B with inner size K, a fixed matrix R of weights gathers
+up to 256 columns into each checksum, and C·R must equal A·(B·R). For 16-bit and float8 products this is done on the float32 sums, **before they are rounded.**
+
+On a CPU those sums come from PyTorch's own oneDNN. Each shape is probed once, and if rounding its sums does not give the job's bits, the job's own
+kernel runs and its rounded result is checked. Otherwise the rounded result is read once more when the product is done. A witness must use as many threads as the chip that it judges.
+
+With u = 2⁻²⁴, there are two stages:
+
+1. A checksum of size S is suspect if it is off by more than u·(60 + √K/4)·S. For a rounded result with unit roundoff ρ, add 1.75·ρ·S.
+2. Each element of a suspect checksum is worked out in float64. With t its terms and P their largest partial sum, it is wrong if it is off by more than
+   u·(4·√(K·(P² + Σt²)) + K·P²/Σ|t|). The first term is for rounding errors of random sign, and the second for errors of one sign.
+
+This is a model and not a proof. A kernel that exceeds it costs a replay and never a verdict, since witnesses compute the same bits.
+`_int_mm` gets Freivalds' test modulo 2⁶⁴, which a wrong result passes with a chance of at most 2⁻³². On a GPU, Triton kernels do the first stage
+alone, with an estimated allowance for tensor cores. A product with no checksum runs twice: one that adds in place, or has block scales, and on a GPU a grouped one or float8 with `use_fast_accum`. [The journal](products-before-rounding.md) has what else was tried.

@@ -72,3 +72,27 @@ One run of CI refused a job with a racy backward pass, which it should have told
 On three hosts, one host then has a part in both other batches, and the new rule for hosts that are faulty from the start took the race for its fault.
 With 12 outcomes, 6 of 24 jobs were refused. But a call that wavers does so without any witness, so if it does on two hosts, no one host explains it. That now comes first.
 3 of 24 are still refused with 12 outcomes. Each had two coincidences, after which only one host is seen to waver.
+
+## What a replay puts back, and what ends reruns, in 0.4.0
+
+A replay leaves no trace. Random generators, buffers, the plain attributes of modules, and the variables that the marked function names are all put back. So are those of the
+script's own functions, objects, classes and other modules that it reaches, up to 256 items and 16 MiB inside containers, and the `.grad` of every tensor that the function or a backward pass reaches.
+All else that the function reaches from Python, such as a library's objects and globals, and what hooks, caches and weak references lead to, is put back once the reruns are over. These rules stand behind that list:
+
+- What another thread's code may write is never put back. A signal's handler that is due during a replay runs once the replays are over.
+- A step is not run again if its first run changed a weight, an optimizer or `extra` in a way that is not put back, or changed what it reaches and no replay puts back: an iterator, a NumPy array, a tensor of over 1 MiB that it names, or another network's weights. Nor is one in which a rank caught an `OutOfMemoryError`, or waited for a single message that it had begun earlier, or for any earlier message while its arguments changed, or in which a second network joins in after a start's first step, or one of the model's DDPs first trains after step 1. Its certificate says that it had no sample, and the next step gets one. If only a replay changes such a thing, the job gets a `SetupError` before the update.
+- A step that writes inside a library's object is sampled, but never redone or repaired, since the wrong run's values would stay there. So is one that writes from a backward hook, or binds a variable to a new object other than a number, string, tensor, tuple, list or dict, such as a distribution.
+  To know that, the audit must look through such objects before the step. It does in a step that is due for a sample, and in every step if the job has `on_error="repair"` or a sample has seen it write in one. No other step is redone: the job stops, with a rescue checkpoint.
+- If most replicas' own reruns differ from each other, or leave other gradients than the first run, the job gets a `SetupError` before the update. But if they agree with each other, the step has several micro-batches and no sample has passed since the start, the loop may have changed what the function reads. That step counts as unsampled, and the job goes on without reruns.
+
+| the function | but not |
+|---|---|
+| writes, renames or deletes a file, moves on in one that is open, or starts a program | `print`, `logging`, tqdm, TensorBoard, W&B, MLflow, imports, or compilers' caches. A replay writes their lines again, unless `audit.replaying` guards them |
+| reaches native code, as by an extension, `torch.ops` or `ctypes`, or a database | that of Python, PyTorch and its own libraries, NumPy, SciPy, FlashAttention 2 and 3, xFormers, Pydantic, safetensors or the usual tokenizers |
+| reaches a queue, a pool, a pipe or a socket, or an object that another thread reaches and that changes while the function runs | a `DataLoader` that it does not draw from |
+| takes an argument that the audit cannot copy, such as an iterator | one that it makes from its arguments |
+| runs beside a thread of the script that draws from a global random generator | one with a generator of its own |
+| reaches over 20,000 objects and 50 for each module, a container of over 524,288 items, or over 64 MiB of writable arrays | what lies inside an iterator |
+
+Such a job keeps its bits and its alarms, and is never repaired. In a sample it keeps calls of the run that trains, as far as `max_sample_bytes` allows, and another host replays them.
+Those are PyTorch's own operators on plain tensors; in a job that uses `torch.compile`, only products and compiled kernels. Its certificates say so.

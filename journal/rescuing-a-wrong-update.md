@@ -39,3 +39,8 @@ A third run needs none of this, as the script never sees the wrong values.
 
 The same review found an older hole. A script that broadcasts or averages the weights after the step made the replicas equal before their vote, and the update had run only once. The tally now also compares the optimizer's own outputs.
 If those differ though the inputs were equal, the vote names the chip. If the inputs differ too, as when replicas average steps of their own, their updates run twice from then on. A start's first update always does.
+
+## When there is a rescue, in 0.4.0
+
+A wrong update stops the job by the end of the next gradient. It has overwritten the step before, so its own step is rescued instead, if replicas have the right state or a third run of the call has put it right.
+There is no rescue otherwise, or if the script may have used the wrong state that replicas would replace: it has evaluated or written the weights, changed a value of `extra` that is no schedule, `DataLoader`, sampler or scaler, or set a rate by hand, or a framework runs it. Nor is there one if the script changed a weight just before that gradient.

@@ -41,3 +41,20 @@ A verifier that begins where the run went on unbroken puts the rates back too. A
 **Cost.** One copy of the small state at a restart. A deliberate change of a layer's statistics there is undone, with a warning. Only rank 0's rates are judged.
 
 **Open.** Two pairs look alike. A counter in `extra` that the script raises there looks like a position, and counts twice, as in 0.4.0.dev6, but with a warning. A proof from a copy then withdraws the healthy run. And a peek whose draw moves the model's statistics looks like a dry run, and is undone. 0.4.0.dev6 had that right, and the dry run wrong. Each has an expected failure in `test_preamble.py`.
+
+## What a restart restores, in 0.4.0
+
+When `steps` begins, a restart has the checkpoint's random state, schedulers, scalers and layers' statistics, whatever the script does after `Audit(...)`, such as a dry run. What may be a data position is left as the script has it, so it may peek at its first batch. That is any other object in `extra`, a module there without weights, and a buffer of whole numbers that the marked function did not change in the run's first step. Make other changes to those before `Audit(...)`, or they count twice. What an unbroken job does after the checkpoint, such as a draw for the next epoch's iterator, belongs inside the loop.
+A restart keeps new learning rates that the script sets there, unless they are those of step 0. It is refused if the script changed the rates there at step 0 too: do that before `Audit(...)`.
+
+[An example](../examples/lightning_fit.py). Start its processes with `torchrun` or Slurm. Manual optimization, FSDP, DeepSpeed, `ModelPruning` and checkpoint plugins are refused. A `Tuner`'s search runs unaudited. A hook or the module's `state_dict` may leave frozen weights and buffers out of a checkpoint while they are as the script made them, which it must do alike at every start. Leaving out one that has changed, such as a teacher's average, taints the checkpoint, unless `state_dict` leaves out a buffer, or a weight that is saved as it is under another key.
+
+Lightning saves no random state, so the audit adds each rank's to the checkpoint: PyTorch's, its GPU's, NumPy's and Python's. A restart at the end of an epoch then has an unbroken job's bits, whatever `train_dataloader` or `on_train_start` draws. A proof compares the last two only through the steps that use them. A restart also makes up the validation and the steps of `ReduceLROnPlateau` that Lightning would skip. It cannot if only `on_train_epoch_end` logs the score, and the save came just before that. So it is refused unless you give that checkpoint's path. A proof begins there only if the run was restarted from such a save too.
+Within an epoch Lightning begins an ordinary data loader again. So a restart draws that epoch's order anew, and reads past the batches that are done. It does not if the checkpoint is an `hpc_ckpt`, or its job was report-only or had `REPLAYAUDIT_CHECK_DATA=0`. Nor does it if the loader gives another first batch than the epoch had, as one does that the script resumes itself, or whose persistent workers draw random numbers. A stream that draws from the global generators, beside a DataModule's state, is caught up only if the run had drawn its next batch. If the audit's look at a loader may have moved it on, the job is refused once: start it again as it is. If the next batch is then wrong, the audit says so. There is no rescue checkpoint. A proof that begins at a `clean` copy from within an epoch must begin again earlier if anything differs, unless the run was restarted there too. So it is quickest to verify what is saved at an epoch's end or as its last validation ends, which is the default.
+A checkpoint records every score that a `ModelCheckpoint` has ranked on each rank, and a proof must get them all. If one is from before the proof's start and no earlier proof got it, or is a mean over a restarted epoch, `verify` refuses, and says which checkpoint to begin at.
+
+DeepSpeed, TorchTitan and Megatron-Core save no random state. The audit keeps each rank's in the run's folder, and puts it back as a restart's first step begins, unless the job is report-only. DeepSpeed's step begins after its batch is drawn. That batch may come from PyTorch's global generator, but a script that draws it from NumPy's or Python's must resume those itself.
+
+**The data's position is checked too,** also under `Audit`. Each rank notes the fingerprint of the batch that follows
+each checkpoint. A restart whose first batch differs on more than one host gets `SetupError`. If the earlier job ended
+before it drew that batch, there is only a warning, and only if the job has gone back to its very first batch.

@@ -63,6 +63,6 @@ The first row was a wrong guess at the disk's limit, so the benchmark's own disk
 ## What is left
 
 - The stall has eight rounds between ranks, and a framework's has five and a synced note. At 4,096 ranks that is a predicted 3 s. Three of the eight could be one.
-- The recheck stays. Without it, damage at rest would cost the checkpoint and make its writer a suspect.
+- The recheck stays. Without it, damage at rest would cost the checkpoint and make its writer a suspect. A copy by `memmove` is no faster than PyTorch's: 0.096 s for a GB against 0.090, as medians of nine turns.
 - A framework's files are read four times, and its read-back begins only at a step's end.
 - At 10 GB the machine, which was shared, ran out of memory in the third job. `Audit` took 19 s there, beside the disk's 2.4. With memory to spare it took 8.5 beside 8.7, and at 4 GB 3.4 beside 3.1. The disk's own speed varied fourfold, so these need a quiet machine.

@@ -54,4 +54,14 @@ A short proof could end before its service had read them, which left the heirs i
 
 **Cost.** One more question at a start, and one for each worker that loads a checkpoint. One or two more empty files for each attempt. A node lists a run's `attempts/` for each `status`. None of that was measured.
 
-**What stays.** If a run's agents cannot write in its folder, and no job of this release has heard from its service, nothing names its ledger. Any ledger that knows the run then passes: `test_a_restore_is_noticed_by_a_run_whose_job_never_reached_its_service`. We weighed two fixes, by reading. To refuse every such run would stop each run of an earlier release on such hosts, with no restore at all. To have a ledger say that it was restored would miss a new one that got the spools' backlog.
+## A folder that names no ledger
+
+If a run's agents cannot write in its folder, and no job of this release has heard from its service, nothing names its ledger. Any ledger that knew the run then passed.
+
+| option | result |
+|---|---|
+| Refuse every such run | By reading: it stops each run of an earlier release on such hosts, with no restore at all |
+| Refuse it if the ledger was restored or overridden since it first heard of the run | Built, and chosen. A restart, `resume`, `status` and `checkpoints` refuse until the operator deletes the attempt's `.shared` note. See `TestARestoreIsNoticedThoughNobodyHasNotedTheRunsLedger` |
+
+**What stays.** That fix fails for a ledger that was begun anew, and then got the spools' backlog: `test_a_new_ledger_is_noticed_by_a_run_whose_job_never_reached_its_service`. Every byte is then that of a run whose service first came up after its job had ended, which must go on, since training never waits for the service.
+A new job that begins from such a run is refused too, but the service's answers for an heir that began before the restore do not heed it. Those go by the heir's own notes, which do show the restore, once.

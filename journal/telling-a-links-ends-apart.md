@@ -112,3 +112,25 @@ These are from the rule of two links. With three, `scenarios/links.toml` named a
 | `scenarios/links.toml`, seed 1 to step 20,100, and seeds 2 and 3 to step 5,200. Nine jobs each: `received`, and `sent` to 1 and 3 peers, under each policy. Faults every 5,000 steps from step 100, and the leader crashes every 30 s | All 27 chips were named at step 5,100, and no other. Under `continue` the resume point stayed at step 99 |
 | `replayaudit supervise` on three such jobs | Each was named at step 5,100, its host left out, and the job finished |
 | `bench/campaign.py --outputs sent received --injections 512` | 512 handled rightly |
+
+## When one end is singled out, in 0.4.0
+
+arrived as another, the *link* is accused, and both ends are suspects. Each end then gets a *relay*, a chip on another host through which its
+messages pass, and a new one after each fault. Hosts take turns at that. Accused links outlast a restart, and are forgotten after 20,000 steps. While every host leaves two faults unexplained, as a faulty network does, they are kept for 100,000, but the older ones get no relays. One end becomes the *lone suspect* when all of these hold:
+
+- The chip has three accused links, in either direction, to three different chips on three different hosts.
+- The far ends of the last two were its relays, each chosen after the link before was accused.
+- The chip is accused on more hosts than any of the three is.
+- Its host and at most one other explain all remembered links, apart from those of named chips. Otherwise the network itself may be at fault, and all ends stay suspects.
+- A network that errs on all links would give any host so many of the remembered faults less than once in 100: as their sender, as their receiver, or as either.
+
+**Nobody is named.** What the three links share is that host's *network path*: its card, cable or switch port, or the chip. No replay can tell those apart.
+The host is kept out until its repair. The job forgets that chip's links, so it takes as many new faults to single it out again.
+
+Two links cannot tell one faulty end from two, as a relay may have a fault of its own. So this takes four hosts, and so many faults:
+
+| hosts | all in sending, or all in receiving | in both |
+|---|---|---|
+| 4 or 5 | 5 | 9 or 7 |
+| 6 to 14 | 4 | 6 to 4 |
+| 15 or more | 3 | 4, or 3 from 29 hosts |

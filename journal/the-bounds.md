@@ -7,7 +7,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 64 ancestors in a lineage | The judge joins the lists | `TestLineagesThatAreCutShortGiveTheAnswersOfWholeOnes` |
 | 131,072 traced attempts; 16,384 in a folder's note | The rest is a gap, across which findings hold checkpoints back | `TestATaintReachesThroughMoreAttemptsThanAreTraced` |
 | 65,536 spoiled attempts | A checkpoint that lists a forgotten one is tainted | `TestNoTaintIsForgottenAmongTooMany` |
-| 256 cases with claims between certificates | Only outcomes, verdicts, suspects, late alarms and [stops](bugs/caps-hide-a-halt-or-a-stop.md) are recorded | `TestFloods`, `TestAFloodHidesNoLoneSuspect` |
+| 256 cases with claims between certificates | Only outcomes, verdicts, suspects, late alarms and [stops](bugs/caps-hide-a-halt-or-a-stop.md) are recorded | `TestAFloodOfClaimsHidesNoSecondFaultyChip`, `TestAFloodHidesNoLoneSuspect` |
 | 1,024 cases in memory, 512 open; 32,768 held claims | Alarms are parked, and agents send the rest again | `overflow_test.go`, `floods_test.go` |
 | 128 single claims, and 256 records, of a case | The case file brings them | `TestACaseFileNamesItsChipBehindTooManyClaims` |
 | 64 drafts, 256 launches, 1,024 postponed records | They stay with their agents | `TestReportsThatDoNotFitCountOnceTheyComeAgain` |

@@ -21,7 +21,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 15 | A verifier that errs, or has other arguments or seeds, withdraws a healthy run | mended for errors that its checks or reruns show, known settings and unseeded scripts; no fix for other files, which leave the same evidence as a fault | test_verify_arguments.py, `test_a_script_that_does_not_repeat_its_first_weights_withdraws_nothing`; `test_a_verifier_with_other_files_withdraws_nothing` (xfail) | [entry](bugs/a-verifiers-own-wrong-update-withdraws.md), [entry](bugs/an-extended-run-is-withdrawn.md), [entry](bugs/an-unseeded-run-is-withdrawn.md) |
 | 16 | Hosts that add a few elements in another order withdraw a healthy run | mended by trials at the real length; no fix for a registered buffer's order or an older log, which look like a small error in a sum | `test_a_proof_whose_plan_differs_in_a_few_elements_withdraws_nothing`; `test_a_verifiers_other_order_in_a_registered_buffer_withdraws_nothing` (xfail) | [entry](bugs/a-plan-differs-past-the-trials-length.md) |
 | 17 | An unmet race, a metric that does not repeat, or unsaved state withdraws a healthy run | mended earlier for races that reruns show and for unsaved state (retries; tests now seen to fail at 25607662); a framework's monitored metric that does not repeat is now refused, and withdraws nothing unless it steers a scheduler | `test_a_proof_goes_back_until_it_begins_where_the_run_did`, `test_a_score_withdraws_only_if_the_verifier_repeats_its_own` | [entry](bugs/verify-takes-every-difference-for-a-fault.md), [entry](bugs/a-metric-that-does-not-repeat-withdraws.md) |
-| 18 | A race in one batch of the first sample stops the job | mended, for three hosts or more | `test_nor_does_one_that_the_first_sample_sees_in_one_hosts_batch` | [entry](bugs/a-late-race-stops-a-healthy-job.md) |
+| 18 | A race in one batch of the first sample stops the job | mended, for three hosts or more | `test_a_race_that_the_first_sample_sees_in_one_hosts_batch_stops_no_job` | [entry](bugs/a-late-race-stops-a-healthy-job.md) |
 | 19 | The variable for doubtful checkpoints also gives unproved ones | mended; the flag itself is an operator's order | - | - |
 | 20 | A named `clean` checkpoint escapes its doubt | mended | - | [entry](bugs/loads-escape-the-check-of-grade-and-doubts.md) |
 | 21 | An heir of a refuted, unproved checkpoint is still offered as `screened` | mended for a dissent in a copy, and for an unseen folder whose job has not ended. No fix after its end: that looks like a sound origin that was deleted (expected failure). Evidence in an own service's spool: [attempted](bugs/limits-of-the-service-that-stay.md) | `TestADissentInACopyReachesThoseThatBeganFromTheOriginal`; `TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd`; `TestKnownBugEvidenceInAStoppedOwnServicesSpoolReachesNoHeir` | [entry](bugs/an-heir-is-offered-though-nobody-sees-its-origin.md) |
@@ -76,10 +76,10 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 70 | Slow storage makes answers stale | mended | `TestACallerThatChecksTheFilesDoesNotWaitForSlowStorage` | [entry](bugs/slow-storage-makes-resume-stale.md) |
 | 71 | A node rejoins slowly after a long history | speed work: every start of a node copies all entries | `TestKnownBugANodeWithASoundDiskCopiesTheWholeLedgerToRejoin` | - |
 | 72 | The PyTorch library would not pass about 1,000 ranks | speed work: the audit's gloo group connects every pair of ranks, and its gathers have a row for each | `test_the_audit_does_not_connect_each_rank_to_all_others` (xfail) | - |
-| 73 | The cost misses 5% | speed work, which this round has none of | `test_the_pytorch_audit_adds_at_most_5_percent` | - |
+| 73 | The cost misses 5% | speed work, which was put off | `test_the_pytorch_audit_adds_at_most_5_percent` | - |
 | 74 | A naming needs a proof of the whole run | feature: only a replay shows whether a named chip had erred before | `test_a_naming_leaves_a_checkpoint_without_a_proof_of_the_whole_run` (xfail) | - |
 | 75 | A sum on different threads of different ranks hangs | attempted: twins on every thread mend it, but crash a job whose background thread sums | `test_nor_does_one_that_only_some_ranks_make_on_the_jobs_thread` | [entry](bugs/a-sum-that-only-some-ranks-watch.md); [entry](trying-the-bugs-that-had-no-fix.md) |
-| 76 | On NCCL, a receive across a tally hangs | mended on a stand-in for the default group, never on GPUs; open for a group on which the job sums | `test_a_receive_that_stays_posted_across_a_tally_hangs_no_job`; `test_nor_does_one_on_a_group_that_has_the_jobs_sums` (xfail) | [entry](bugs/a-tally-waits-behind-a-posted-receive.md) |
+| 76 | On NCCL, a receive across a tally hangs | mended on a stand-in for the default group, never on GPUs; open for a group on which the job sums | `test_a_receive_that_stays_posted_across_a_tally_hangs_no_job`; `test_a_receive_that_stays_posted_on_the_group_of_the_jobs_sums_hangs_no_job` (xfail) | [entry](bugs/a-tally-waits-behind-a-posted-receive.md) |
 | 77 | An order of addition that changes slightly, or late, stops the job | no fix: a wrong sum looks the same | `test_an_order_of_addition_that_changes_in_mid_run_stops_no_job` (xfail) | - |
 | 78 | A `BlockMask` argument ends the job | mended | `test_a_job_with_a_block_mask_or_an_iterator_keeps_its_bits_and_its_alarms` | [entry](bugs/an-odd-argument-ends-the-job.md) |
 | 79 | A race that shows after a sample has passed gets the job refused | mended, for three hosts or more | `test_a_race_that_first_shows_after_a_sample_has_passed_stops_no_job`; `test_a_late_race_on_two_hosts_stops_no_job` (xfail) | [entry](bugs/a-late-race-stops-a-healthy-job.md) |
@@ -94,7 +94,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 88 | After a power cut, the ledger waits for every node | no fix: a slow node and a lost one look the same | - | - |
 | 89 | A Megatron script killed just after its first save is refused | mended: it begins again, as without the audit, and the save is kept | `test_a_job_restarts_though_its_script_has_no_record_of_a_save` | [entry](bugs/megatron-killed-after-its-first-save.md) |
 | 90 | A Lightning run with an object as a hyperparameter's key cannot be proved | mended: such a mapping is compared by its contents | `test_a_run_with_an_object_as_a_key_is_proved` | [entry](bugs/an-object-as-a-key-cannot-be-proved.md) |
-| 91 | After an edit of the script, verify refuses both versions with no way on | mended: that message, one rank's lost step log, a change of ranks, and EOVERFLOW beneath a folder; the loss of every rank's log was not attempted | `test_after_an_edit_of_the_script_it_says_what_to_verify_first`, test_proofs_across_gaps.py, `TestAVerifierWithoutRootWritesBeneathAnotherGroupsFolder` | [entry](bugs/an-extended-run-is-withdrawn.md), [entry](bugs/a-lost-step-log-ends-all-proofs.md), [entry](bugs/a-change-of-ranks-withdraws-a-run.md), [entry](bugs/a-verifier-cannot-write-beneath-another-groups-folder.md) |
+| 91 | After an edit of the script, verify refuses both versions with no way on | mended: that message, one rank's lost step log, a change of ranks, and EOVERFLOW beneath a folder; the loss of every rank's log was not attempted | `test_after_an_edit_of_the_script_a_verifier_says_what_to_verify_first`, test_proofs_across_gaps.py, `TestAVerifierWithoutRootWritesBeneathAnotherGroupsFolder` | [entry](bugs/an-extended-run-is-withdrawn.md), [entry](bugs/a-lost-step-log-ends-all-proofs.md), [entry](bugs/a-change-of-ranks-withdraws-a-run.md), [entry](bugs/a-verifier-cannot-write-beneath-another-groups-folder.md) |
 | 92 | A wait for an earlier message costs samples | feature: a batch that may still have been on its way has no copy to run again from | `test_a_wait_for_something_else_than_the_batch_costs_no_repair` | - |
 | 93 | Some healthy configurations are refused | feature: each is refused in place of a wrong answer, and needs a check of its own | `test_an_embedding_with_max_norm_needs_no_replicas` (xfail) | - |
 | 94 | Inductor's sine reads past its input | no fix here: that kernel's bits do depend on other memory. It names nobody | `test_a_kernel_that_reads_past_its_input_names_nobody` | - |
@@ -110,7 +110,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 104 | The audit may run out of a GPU's memory | the same | - | - |
 | 105 | The fix for fast maths was never shown on AMX | shown: on such a processor the job is refused at its start, and nobody is named | - | [entry](comparing-hosts.md) |
 | 106 | A thread's write during a product gets a healthy chip named | mended | `test_a_thread_that_writes_an_operand_of_a_product_names_nobody` | [entry](bugs/a-rank-with-other-settings-is-named.md) |
-| 107 | FlashAttention and Transformer Engine ignore the deterministic switch | mended, but never run on a GPU | `test_it_asks_attention_libraries_to_repeat_themselves` | [entry](bugs/attention-libraries-are-not-deterministic.md) |
+| 107 | FlashAttention and Transformer Engine ignore the deterministic switch | mended, but never run on a GPU | `test_the_launcher_asks_attention_libraries_to_repeat_themselves` | [entry](bugs/attention-libraries-are-not-deterministic.md) |
 | 108 | A GPU's grouped products may raise false alarms | not tried: no GPU could be had | - | - |
 | 109 | NCCL's orders of addition may get a job refused | the same | - | - |
 | 110 | Halts, origins and damage at rest were not checked under failing nodes | attempted, no bug found: the two loads cover halts, heirs and damage at rest under node faults. Origins that cannot be followed, and the new refusals, were not run so | `TestALongRunGetsTheTrueAnswersInAnyOrderOfArrival` | [entry](bugs/trust-stops-at-a-gap.md) |

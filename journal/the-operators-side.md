@@ -75,3 +75,29 @@ Only `MachineNamed` stays until someone acts, by recording the repair.
 - With more tests in parallel, four clusters failed with "address already in use": the harness chose ports by
   listening on 0 and closing. It now reserves them as a drill does. The Prometheus test failed in that same run
   and kept no log, so we only suppose that the cause was the same. It keeps one now.
+
+## When the supervisor gives up, and when `check` cannot tell, in 0.4.0
+
+A verifier that gets another result stops the job only once a second one on other hosts agrees. The job then goes back to a `clean` checkpoint, never a lesser one without `--accept-doubtful`, and the suspect is left out, or becomes the last spare if too few would remain. A job that ends for another reason while a verifier has withdrawn its newest checkpoint also restarts only from a `clean` one.
+The supervisor exits with 1, for a person to look, when:
+
+- more than 4 hosts would be left out in an hour (`--removals-per-hour`), or too few are left;
+- the job ends, and none of its evidence has reached the service within `--settle`, or the last checkpoint in its folder has no grade within `--grace` more (at least 20 s, if some host has reported it);
+- the job ends while the run is halted, or its last checkpoint is tainted or disputed;
+- the job ends with checkpoints that are in doubt, as when another run names one of its chips, unless `--accept-doubtful` is given;
+- the job fails three times from the same step on the same hosts, apart from up to 16 stops for damaged messages;
+- it cannot watch the job, which it then stops: the service refuses it, or its credential has expired, for longer than `--grace`, the workers name their hosts otherwise than `--hosts`, they train in another folder than `--folder`, or none of their evidence arrives in their first ten minutes;
+- a doubt would take the job back more than 20,000 steps (`--redo-at-most`), or no proof ends it and no host can be left out for it. Run the `verify` command that it prints, or give `--accept-doubtful`;
+- checkpoints were certified, but none of the grade in `--accept` is usable, or the folder has checkpoints of two steps beyond all that the service has heard, and no evidence comes for `--grace`. It starts over only if the times of the folder's parent show that the folder was deleted, or with `REPLAYAUDIT_RESUME=from-scratch`. So write nothing in a mount point while its storage is away.
+
+It can be started again at any time, which also resets its limits, but not beside a first one. However it ends, its job, verifiers and replayers do too: after SIGKILL, within `--grace`. A new one waits for that. If its `keep-job` process is killed too, `COMMAND` only gets SIGTERM, and a new one refuses to start while any of the job is left on this machine.
+
+From elsewhere give `--serials "$(ssh HOST nvidia-smi -L)"`, or a host that has trained passes whatever was put in it since. If an exact job's serials are not those `GPU-` UUIDs, give them as `--serials A,B`, also on the host. A CPU is known only by its host's name. `check` exits with 5, which drains nothing, if it cannot tell:
+
+| because | what settles it |
+|---|---|
+| a chip is accused, and no run has had this host, or the host has had that chip | run it on the host, or give `--serials`. For a chip, give `--chip` |
+| a GPU is accused, and this host's cannot be listed, or are not given as whole UUIDs | `--serials` |
+| an accused host's name differs only in capitals or by a domain | the name that the workers use. `supervise` leaves such a host out |
+| with TLS, the host has a serial that is accused on another host | take that chip out, or record its `repair` |
+| with TLS, a run accuses the host, which has never called as its member | start its agent, or record `repair` |

@@ -39,3 +39,21 @@ The tally's own sums still queue behind a receive that is posted on the same com
 **Cost.** One more field in each tally. A step that has a new kind of sum has its trial, and about seven more rounds. A family without twins halves its traffic, and sees only large errors.
 
 **Tests.** `tests/torch/test_nccl_traits.py`, `test_plans.py` and `test_streams.py`.
+
+## The other checks of a sum, in 0.4.0
+
+- An error that ignores the sign would cancel too. So each step also tries a short sum whose exact result is known, and each sample tries one of every shape.
+- A summand that the sum does not overwrite is read again after the launch. If it has changed, its chip alone is the suspect. Otherwise the whole group is.
+- What went in is also compared with what came out, within the worst case of rounding. That sees results that are not finite.
+
+After a small error the job stops, unless the step can be redone and its sums are right this time. There are neither checksums nor twins below the level `standard`,
+or with `report_only`, whose audit may stop on one rank alone. Every rank must make a given sum on the job's own thread, and in the same part of the step: inside the marked function, after it, or between steps.
+Sums after the optimizer's step have twins too, checked or not, since a rank that has skipped that step makes them.
+
+NCCL chooses it by the hosts, the length and the buffers. So in groups of three or more ranks, each kind of sum is tried on fixed terms in the step that first has it.
+
+| found | result |
+|---|---|
+| A twin cannot cancel, as may happen where switches add, or in a registered buffer | That group's sums of that kind keep only the bound and the known sums. Certificates say so |
+| Replicas add their own sums in different orders, or in a changing one | `SetupError`. Make the hosts alike, or pin `NCCL_ALGO`, `NCCL_PROTO` and the number of channels |
+| A verifier's hosts add otherwise than the run's, or the order keeps changing | `verify` refuses, and withdraws nothing. If the run moved to other hosts, prove each part by itself |

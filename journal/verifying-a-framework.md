@@ -49,3 +49,12 @@ A defect that both chips show only on rare inputs can still pass, and so can one
 
 A follower that remembered its copies leaked them at each restart, so it now prunes by the service's list. It names its target in the file `verifying`, which retention
 honours: otherwise a run that saves faster than a verifier starts is never proved. One file leaks at most one checkpoint in a crash. The kernel ends its job if it is killed.
+
+## What a framework's proof repeats and compares, in 0.4.0
+
+If the script trains in several phases, the verifier first trains the earlier ones again, from step 0. If the first weights then differ, the command tries up to twice more, and resumes those phases where the run did. Prove those checkpoints first, and keep them until then.
+Where a `Trainer` was restarted, the verifier skips the evaluation that the restart skipped, and starts new persistent workers as it did.
+Under DeepSpeed, TorchTitan and Megatron-Core, the verifier runs the script on from the target's save, which it may read, until the next step begins. Later proofs begin at its copy only if each rank drew the run's random numbers there.
+
+The verifier saves nothing. As it starts it copies the checkpoint to `FOLDER/attempt-A-step-S-verified/`, and until then the run does not prune it. If every step matches, and the copy holds what
+the verifier would have saved (the state of callbacks and loaders, the best metric, the scores of Lightning's best checkpoints, and DeepSpeed's `client_state` too; but not logs, progress counters or hyperparameters that are texts), the copy is certified `clean`, and a restart resumes from it.

@@ -53,3 +53,32 @@ We did not run that phase under an audit, which would report to the service and 
 Now a try that matches is refused until each checkpoint that it loaded is proved (`test_a_second_try_takes_no_unproved_checkpoint_of_an_earlier_phase`).
 
 **Left.** If that checkpoint is pruned, the log is an older release's, or the verifier's restart has other bits, wrong first weights are only refused, and stay `screened`. A healthy run looks the same.
+
+## What a proof does with each difference, in 0.4.0
+
+| if | then |
+|---|---|
+| every step reaches the original's state, and the last passes a sample | it writes `PATH-verified`, which is certified `clean`. Retention leaves those alone |
+| a step reaches another state or has another value in a claim | checkpoints from that step on are withdrawn, and the chip whose claim differs is a suspect in `status` and `machines`. **Verify again, on yet other hosts:** a proof gives them back, and clears the suspect |
+| the state at step 0 differs, that sample fails, or a rank ends with another `extra` | likewise, for all of the proof's checkpoints. A proof of an earlier one does not give back a later one |
+| a checkpoint, at the end or on the way, holds another `extra` than the verifier had there | that one stays withdrawn until it is proved itself, even if the next step overwrites the value and a later proof succeeds |
+| the difference points at no single host, and the proof did not load where the run did | the command also tries again from the copy before, or first proves the restart on its way. It stops once a difference repeats, or after four more tries. A success gives the checkpoints back |
+| a step differs, and the verifier's own reruns or checks of that step show that it erred | it refuses, and withdraws nothing |
+| all steps match, and only a framework's monitored metric differs | the command runs the proof once more. It withdraws if the verifier repeats its own scores, and otherwise refuses |
+| a second verifier gets what the first got, on other hosts | `status` says so, and `supervise --verify` goes back to a `clean` checkpoint |
+| the script's file, the model, the kernels or the number of ranks differ, or all ranks are on one host | it refuses to start, and nothing is recorded |
+| the copy is written wrongly, or is lost or damaged later | verify again. Each proof writes a folder of its own (`PATH-verified-2`, and so on), and begins only at a copy that the service holds to be `clean` and intact |
+
+Step logs record what each start was told, but no value that changes as the job goes on. Before its first step a verifier refuses, and withdraws nothing, if the run's first start on its way, or a later one with another command line, had:
+
+- another batch size, accumulation, clipping, seed or precision in its framework;
+- other settings of a stock scheduler, or in a proof from step 0, of its optimizer;
+- a larger `max_steps`, without which the script would not reach the checkpoint.
+
+Any other mismatch alone stops no proof, so a verifier may turn off its loggers. If a difference then points at no single host, the proof is refused and withdraws nothing in these cases:
+
+| the run had another | and the verifier differs in |
+|---|---|
+| length | a step's learning rates |
+| setting of its optimizer or schedule | those, or the first or last state |
+| word on its command line, of which only a short hash is kept | the state at step 0, or what a start's first step computes |

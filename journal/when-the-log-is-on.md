@@ -29,3 +29,16 @@ For 70B weights on 4,096 GPUs it gives 1.2% with 8,192 tokens a rank, and twice 
 
 Age and space used to prune the oldest file, which after a naming is one that the look back needs. The job cannot tell when a doubt ends, so the service's feedback now lists the steps to replay.
 Those files stay, within a second tenth of the free space. Until it has heard from the service, for up to ten minutes, a job keeps all earlier launches' files.
+
+## The log's thresholds, in 0.4.0
+
+Unless a replica on another host makes the same update, it also records the update's operators and its shard of the summed gradient.
+If those come to over 1 GB a step, and a rank's share of the state is small, a rank on another host replays each update at once. The log then keeps only its verdict.
+
+A run decides after its first gradient, from sizes alone, and prints its choice. The log is on if it would add at most 3% to a step and, beside a GPU, take at most a quarter of a host core.
+That takes a few thousand tokens on each rank in a step, enough ranks to share the weights, and a step of about 3 ms for each tensor of them. Without a log, `supervise` repeats the doubtful steps after a naming.
+
+For a 70B model on 4,096 ranks the prediction is 1.4% of a step, and 31 GB a step, or up to 5 GB/s. Each rank also sends 75 MB a step to its neighbour, whose GPU holds about 0.5 GB for that. No GPU has written a log yet.
+
+A replayer runs your script alone, so the log also has what the set-up got from other ranks, such as a broadcast seed.
+That covers the blocking collectives of `torch.distributed`, from the import of `replayaudit.torch` to the first micro-batch. It keeps up to 1 MiB of objects or 64 KiB of tensors from each call, and 256 KiB in all once packed.

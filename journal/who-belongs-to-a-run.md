@@ -104,3 +104,23 @@ was five times oversubscribed. These are the nodes' CPU seconds in 79 s, in two 
 
 The means rise by 3% and 7%, which is less than two rounds of one build differ by. We have not measured it on a quiet
 machine, or with 16,384 hosts.
+
+## What members and outsiders can do, in 0.4.0
+
+The first worker puts 32 random bytes in the run's folder, as `secret`. Workers derive a token from it, and the ID in the run's full name, `NAME@ID`,
+is a hash of the name, the folder's path and that token. **A member is a host that can show the token.** So a spare joins by starting, and nothing is registered.
+
+| who | can | cannot |
+|---|---|---|
+| One outsider, with a host's credential | read everything; begin runs of its own, under any name, which show in `status` and the alerts; load the service and fill the ledger; accuse any serial, which puts that chip's unproved steps in doubt until a proof | send anything to another run, not even a finding about files; change what its name means |
+| Two or more outsiders | also make a run's *name* ambiguous, or hold it before the run begins; have their own hosts named; make `check` exit with 5 for any host, until `repair` | get their path given for the run's folder or full name; have another host drained, called named by `check --host HOST`, or barred as a witness |
+| One member | hold the run up, as below | have a checkpoint certified or a chip of another host named; close a case; have the job found not deterministic or on one host; touch any attempt beyond the next |
+| Two members | all that the job can: frame a third, or have any path certified | |
+
+A run that was moved, copied or renamed proves the token of its former name. Under TLS, what is found in one that does not reaches no run that began from the former one.
+
+A verdict or a lone suspect reaches hooks, gives `check` its code 1 and bars a chip from other runs only once the accused host has itself called as a member of that run,
+or of another run that both hosts which closed its case are members of. Until then it only casts doubt, and `check` cannot tell.
+
+A node that has not yet read the ledger cannot know who is revoked, so it serves no client, and says only what it is waiting for. For the same reason an override is given in a node's data folder, and not with a credential.
+Nodes must talk before that, so each keeps a copy of the list for them. If that copy is old, the node takes the keys that a majority of the cluster takes. It never does for a holder that the copy has with no good key: if you have let that one back in meanwhile, restart the node without its `revoked.json`.

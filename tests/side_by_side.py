@@ -1,9 +1,12 @@
-"""Makes the given test targets side by side: python -m tests.side_by_side TARGET...
+"""Makes test targets side by side: python -m tests.side_by_side TARGET... --after BUILD...
 
 Tests that run by the clock get cores of their own, in *lanes*. All others share every core, at the
 lowest priority, so they take only what the lanes leave idle. A small machine makes one at a time.
+
+The builds leave most cores idle, so the tests that need only PyTorch do not wait for the others.
 """
 
+import argparse
 import os
 import subprocess
 import sys
@@ -23,6 +26,9 @@ FEWEST_CORES = 24
 #: Outside the lanes, one long test may run for so many cores; see support/longest_first.py.
 #: A lane's cores count once more when it has ended.
 CORES_FOR_A_SEAT = 3
+#: These begin as soon as the files in `TORCH` are built.
+EARLY = ["test-python", "test-attacks"]
+TORCH = [".venv/.built", ".venv/.torch"]
 
 printing = threading.Lock()
 
@@ -32,8 +38,15 @@ class Queue(NamedTuple):
     cores: list[int]  #: its own, or none if it shares them all
 
 
-def make(target: str, prefix: list[str]) -> tuple[str, int, float]:
-    """Prints the target's output in one piece. Returns it, its exit code and its seconds."""
+class Made(NamedTuple):
+    target: str
+    code: int
+    began_s: float
+    ended_s: float
+
+
+def make(target: str, prefix: list[str]) -> Made:
+    """Prints the target's output in one piece."""
     began = time.monotonic()
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         command = [*prefix, "make", "--no-print-directory", target]
@@ -41,10 +54,22 @@ def make(target: str, prefix: list[str]) -> tuple[str, int, float]:
         log.seek(0)
         with printing:
             print(f"\n==== make {target}\n{log.read()}", flush=True)
-    return target, code, time.monotonic() - began
+    return Made(target, code, began, time.monotonic())
 
 
-def make_in_turn(queue: Queue, seats: str) -> list[tuple[str, int, float]]:
+def await_builds(queue: Queue, building: subprocess.Popen[bytes]) -> bool:
+    """Whether all that the queue needs was built."""
+    is_early = not queue.cores and queue.targets[0] in EARLY
+    while building.poll() is None:
+        if is_early and subprocess.call(["make", "--silent", "--question", *TORCH]) == 0:
+            return True
+        time.sleep(1)
+    return building.returncode == 0
+
+
+def make_in_turn(queue: Queue, seats: str, building: subprocess.Popen[bytes]) -> list[Made]:
+    if not await_builds(queue, building):
+        return []
     if queue.cores:
         prefix = ["taskset", "--cpu-list", ",".join(map(str, queue.cores))]
     else:
@@ -71,18 +96,30 @@ def plan(targets: list[str], cores: list[int]) -> list[Queue]:
     return lanes + [Queue([each], []) for each in targets if each not in placed]
 
 
-def main(targets: list[str]) -> int:
+def main(targets: list[str], builds: list[str]) -> int:
     print(f"Making {', '.join(targets)}. Each prints when it has ended.", flush=True)
-    cores = sorted(os.sched_getaffinity(0))
+    cores, began = sorted(os.sched_getaffinity(0)), time.monotonic()
     queues = plan(targets, cores)
-    with tempfile.TemporaryDirectory() as seats, ThreadPoolExecutor(len(queues)) as pool:
+    with (
+        subprocess.Popen(
+            ["make", "--no-print-directory", "-j6", "--output-sync", *builds]
+        ) as building,
+        tempfile.TemporaryDirectory() as seats,
+        ThreadPoolExecutor(len(queues)) as pool,
+    ):
         add_seats(seats, len(cores))
-        made = pool.map(lambda queue: make_in_turn(queue, seats), queues)
-        results = [each for queue in made for each in queue]
-    for target, code, seconds in results:
-        print(f"{'FAILED' if code else 'ok':6} {seconds:5.0f} s  make {target}")
-    return any(code for _, code, _ in results)
+        made = pool.map(lambda queue: make_in_turn(queue, seats, building), queues)
+        results = [Made(" ".join(builds), building.wait(), began, time.monotonic())]
+        results += (each for queue in made for each in queue)
+    for target, code, since, until in results:
+        span = f"from {since - began:4.0f} to {until - began:4.0f} s"
+        print(f"{'FAILED' if code else 'ok':6} {span}  make {target}")
+    return any(each.code for each in results)
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1:]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("targets", nargs="+")
+    parser.add_argument("--after", nargs="+", required=True, metavar="BUILD")
+    given = parser.parse_args()
+    sys.exit(main(given.targets, given.after))

@@ -15,6 +15,7 @@ from itertools import product
 from pathlib import Path
 from statistics import mean
 
+import orders
 import rank
 import turns
 from job import arguments, record
@@ -53,7 +54,7 @@ def time_steps(options, parallel, mode):
             for order in phase, "":  # The second has the update's part, or a save's writing.
                 run(phase, order, kinds[1:3] if options.brief else kinds[1:])
         percent, _, sheds_hashes = [*steps["audited"].values()][-1][-1].plan
-        phases = list(rank.LOTS) if percent < 100 else ["checksums"] * sheds_hashes
+        phases = list(orders.LOTS) if percent < 100 else ["checksums"] * sheds_hashes
         for phase in phases * options.rounds:
             run(phase, phase, kinds[1:3])
         if options.account:

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import orders
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
@@ -21,8 +22,6 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-#: The lots that a step is given for these orders. Any other has every check, and is timed.
-LOTS = {"checksums": 2, "no checksums": 99}
 EVERY_CHECK = 100, 100, False
 
 
@@ -54,7 +53,7 @@ def add_arguments(parser):
 
 def train(options, parallel, mode, folder, kind, rank, pipe, frozen_s):
     """The first step makes the audit too. An order may ask for a "sample" or a "save" in a step,
-    for an "account" of its time, or for one of `LOTS`."""
+    for an "account" of its time, or for one of `orders.LOTS`."""
     os.setpgrp()  # with its agents and the service
     if options.pin:
         cores = sorted(os.sched_getaffinity(0))
@@ -76,8 +75,10 @@ def train(options, parallel, mode, folder, kind, rank, pipe, frozen_s):
     writers = None if audited or options.pretend else dist.new_group()
     steps, gradient, labels = iter(range(10**9)), job.gradient, set()
     if audited and not options.pretend:
-        _only_on_order(lambda: order)
-    has_budget = audited and options.review and _hurry_budget(options, lambda: order, frozen_s)
+        orders.only_on_order(lambda: order)
+    has_budget = (
+        audited and options.review and orders.hurry_budget(options, lambda: order, frozen_s)
+    )
     parameters = sum(weight.numel() for weight in job.model.parameters())
     pipe.send("ready")
     while True:
@@ -116,29 +117,6 @@ def shard(dtype, model):
     for module in (*model.model.layers, model):
         fully_shard(module, mesh=mesh, mp_policy=policy)
     return model
-
-
-def _only_on_order(order):
-    """A sample comes at a secret step. Here only those that a start owes come unasked."""
-    from replayaudit.manager import Manager
-    from replayaudit.torch.replay.gradients import GradientAudit
-
-    Manager.checkpoint_is_due = lambda *_: order() == "save"
-    GradientAudit.is_due = lambda self, _: self._owed or order() == "sample"
-
-
-def _hurry_budget(options, order, frozen_s):
-    """Has it choose in step `options.review`, and not after 1,000. Returns whether there is one."""
-    try:
-        from replayaudit.torch import clocks
-        from replayaudit.torch.screen import budget, spending
-    except ImportError:
-        return False
-    budget.FULL_STEPS = spending.REVIEW_STEPS = options.review
-    spending.WARM_UP_STEPS, spending.ENOUGH = options.warm, 1
-    budget.lot_of = lambda *_: LOTS.get(order(), 0)
-    clocks.wall_s = lambda: time.perf_counter() - frozen_s.value
-    return True
 
 
 def _account(job):

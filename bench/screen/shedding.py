@@ -21,7 +21,7 @@ from rank import shard
 
 from replayaudit.torch import clocks
 from replayaudit.torch.screen.levels import Shed
-from replayaudit.torch.screen.spending import Spending
+from replayaudit.torch.step.spending import Spending
 
 KINDS = {"every check": Shed.NOTHING, "timed": Shed.NOTHING, "all three": ~Shed.NOTHING}
 KINDS |= {"gathers": Shed.GATHERS, "results": Shed.RESULTS, "products": Shed.PRODUCTS}

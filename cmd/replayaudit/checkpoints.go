@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,11 +33,12 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		var unread error
 		if !all.Stale && len(all.Checkpoints) > 0 {
-			q.heedMarks(ctx, args[0], all.Checkpoints)
+			unread = q.heedMarks(ctx, args[0], all.Checkpoints)
 		}
 		usable := slices.ContainsFunc(all.Checkpoints, (*api.CheckpointStatus).GetAvailable)
-		return q.print(all, func() { printCheckpoints(q.out, all) }, findingIf(!usable))
+		return q.print(all, func() { printCheckpoints(q.out, all) }, cmp.Or(unread, findingIf(!usable)))
 	})
 }
 

@@ -83,7 +83,7 @@ func TestADissentThatAnotherOfTheRunsServicesHeardStillWithdraws(t *testing.T) {
 	expect(t, "resume --accept screened run"+c.service, 0, "Resume from step 30")
 }
 
-func TestAndStillReachesTheRunsHeirs(t *testing.T) {
+func TestADissentThatAnotherServiceHeardStillReachesTheRunsHeirs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.screenBetweenSamples()

@@ -29,7 +29,7 @@ func init() {
 		Use:   "drill demo|SCENARIO.toml",
 		Short: "Start a cluster, train under it, stage faults, and check that the promises held",
 		Long: `Start a cluster on this machine, train under it, stage a scenario's faults, and check
-what happened against the promises. The scenario "demo" is built in. docs/drills.md describes scenarios and histories.
+what happened against the promises. The scenario "demo" is built in. scenarios/README.md describes scenarios and histories.
 
 The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill could not run.`,
 		Example: "  replayaudit drill demo",

@@ -18,7 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/drill"
-	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -50,13 +50,13 @@ Exit codes:
 		}
 		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
 		// This must match the library's RunFolder.convicted_call_path.
-		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
+		call := storage.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
 		answer.Folder, answer.Doubtful = "", nil // The run's paths and other suspects are not for the vendor.
 		if err := writeBundle(bundle, answer); err != nil {
 			return err
 		}
 		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
-		if _, err := os.Stat(call); notes.IsAbsent(err) {
+		if _, err := storage.Stat(call); storage.IsAbsent(err) {
 			fmt.Fprintf(q.out, "It has the verdict and its claims. There is no reproducer, since this machine sees no saved call at %s.\n", call)
 			return nil
 		} else if err != nil {
@@ -125,7 +125,7 @@ func writeBundle(path string, answer *api.VerdictResponse) error {
 
 // mayReplace reports whether writing a verdict's bundle at path destroys nothing but an earlier one.
 func mayReplace(path, id string) bool {
-	if info, err := os.Stat(path); notes.IsAbsent(err) || err == nil && info.Size() == 0 {
+	if info, err := os.Stat(path); storage.IsAbsent(err) || err == nil && info.Size() == 0 {
 		return true
 	}
 	archive, err := zip.OpenReader(path)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"text/tabwriter"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -63,15 +63,20 @@ Exit codes:
 
 // visibleFolder returns the absolute path of a run's folder, which this machine must see.
 func (q *query) visibleFolder(ctx context.Context, run string) (folder string, err error) {
-	if folder = q.folder; folder == "" {
-		if folder, err = q.folderOf(ctx, run); err != nil {
-			return "", err
-		}
+	if q.folder == "" {
+		folder, err = q.folderOf(ctx, run)
+	} else {
+		folder, err = storage.Abs(q.folder)
 	}
-	if identity.Look(folder).Run == "" {
+	if err != nil {
+		return "", err
+	}
+	if seen := identity.Look(folder); storage.Failure(seen.Unread) != nil {
+		return "", seen.Unread
+	} else if seen.Run == "" {
 		return "", exitError{exitFinding, fmt.Errorf("this machine cannot see the run's folder, %s", folder)}
 	}
-	return filepath.Abs(folder)
+	return storage.Abs(folder)
 }
 
 func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]exports.Export, error) {

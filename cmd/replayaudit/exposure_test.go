@@ -159,7 +159,7 @@ func TestHTTP2TakesACertificate(t *testing.T) {
 	}
 }
 
-func TestAStrangersHeadersAreShortOnThePeerPortToo(t *testing.T) {
+func TestAStrangersHeadersAreKeptShortOnThePeerPort(t *testing.T) {
 	t.Parallel()
 	url := "https://" + startSecureCluster(t, 3).peerAddresses[0] + "/readyz"
 	fixture.Eventually(t, "the node answers", func() bool { return statusOfRequest(t, "GET", url) == http.StatusUnauthorized })

@@ -14,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -87,20 +88,19 @@ Exit codes:
 
 // asCertified spells a checkpoint's path as the run's newest certificate for that place does. Either may lead through a link.
 func asCertified(ctx context.Context, q *query, run, path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := storage.Abs(path)
 	if err != nil {
 		return "", err
 	}
-	folder, _ := os.Stat(filepath.Dir(path)) // This machine need not see it.
-	unlisted := path                         // One that is too old to be listed is spelt like its oldest neighbour.
+	unlisted := path // One that is too old to be listed is spelt like its oldest neighbour.
 	for request := (&api.CheckpointsRequest{Run: run}); ; {
 		page, err := ask(ctx, q, apiconnect.AuditClient.Checkpoints, request)
 		if err != nil {
 			return "", err
 		}
 		for _, c := range page.Checkpoints {
-			if other, _ := os.Stat(filepath.Dir(c.Path)); c.Path == path || os.SameFile(folder, other) {
-				if unlisted = filepath.Join(filepath.Dir(c.Path), filepath.Base(path)); unlisted == filepath.Clean(c.Path) {
+			if c.Path == path || storage.Same(storage.Dir(path), storage.Dir(c.Path)) { // This machine need not see it.
+				if unlisted = storage.Join(storage.Dir(c.Path), filepath.Base(path)); unlisted == storage.Join(c.Path) {
 					return c.Path, nil
 				}
 			}

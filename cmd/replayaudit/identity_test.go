@@ -211,10 +211,11 @@ func TestALedgerFromBeforeIdentitiesStillLoads(t *testing.T) {
 	c.restartAll()
 	expect(t, "resume old"+c.as("reader-bo"), 0, "/checkpoints/old/step-10")
 	expect(t, "check h2"+c.as("reader-bo"), exitFinding, "in run old")
+}
 
-	// A job that is still running goes on being certified, if the operator allows it.
-	c.restartWith("--accept-old-workers")
-	folder := t.TempDir()
+func TestARunFromBeforeIdentitiesResumesUnderItsNewName(t *testing.T) {
+	t.Parallel()
+	c, folder := startCluster(t, 1), t.TempDir()
 	saved := fixture.Checkpoint(t, folder, 10)
 	for _, e := range fixture.Reports("running", 10, pb.Grade_clean, saved) {
 		fixture.Spool(t, c.spool(e.Sender.Host), e)
@@ -226,10 +227,10 @@ func TestALedgerFromBeforeIdentitiesStillLoads(t *testing.T) {
 	c.write(upgraded.Own(fixture.Reports("", 11, pb.Grade_clean, nil)...)...)
 	c.drain()
 	for _, run := range []string{"running", folder} {
-		expect(t, "resume "+run+c.as("reader-bo"), 0, saved.Path)
+		expect(t, "resume "+run+c.service, 0, saved.Path)
 	}
 	newer := c.certifyIn(upgraded, 20)
 	for run, path := range map[string]string{"running": newer, folder: newer, "running@": saved.Path} {
-		expect(t, "resume "+run+c.as("reader-bo"), 0, path)
+		expect(t, "resume "+run+c.service, 0, path)
 	}
 }

@@ -67,6 +67,30 @@ func TestStatusExitsWithZeroOnlyOnceTheJobHasGoneBackAndTheHostIsRepaired(t *tes
 	}
 }
 
+func TestARepairAnswersAnEarlierCaseOnlyIfItsChipWasAmongTheSuspects(t *testing.T) {
+	t.Parallel()
+	for name, accuse := range map[string][]*pb.Evidence{"named": fixture.Inquest("run", 20, 2), "lone suspect": untraced("run", 20, 2)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			c.certify("run", 10, pb.Grade_clean)
+			c.enrol("run")
+			c.write(append(untraced("run", 15, 1, 2, 3), accuse...)...)
+			c.drain()
+			c.certifyAt(2, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+			expect(t, "status run"+c.service, exitFinding, "! unresolved at step 15")
+			expect(t, "repair h2 --note replaced"+c.service, 0)
+			expect(t, "status run"+c.service, 0, "unresolved at step 15", "likely cause is host h2")
+
+			later := untraced("run", 35, 1, 2, 3)
+			later[0].GetCaseFile().Work.Attempt = 2
+			c.write(append(later, untraced("run", 16, 1, 3)...)...)
+			c.drain()
+			expect(t, "status run"+c.service, exitFinding, "! unresolved at step 35", "! unresolved at step 16", "likely cause is host h2")
+		})
+	}
+}
+
 func TestStatusSaysWhetherASpareCanReplayTheRunningJob(t *testing.T) {
 	t.Parallel()
 	for _, each := range []struct {
@@ -249,4 +273,14 @@ func TestASupervisorThatSucceedsUnmarksASoundExportWithoutALookBack(t *testing.T
 	if _, err := os.Stat(mark); err == nil {
 		t.Error("the mark stays")
 	}
+}
+
+func TestExportsTakesARunsFolderByARelativePath(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "erred-25")
+	here, err := os.Getwd()
+	fixture.Must(t, err)
+	relative, err := filepath.Rel(here, r.job("run").Membership.Folder)
+	fixture.Must(t, err)
+	expect(t, "exports "+relative+r.service, 0, "No export is known")
 }

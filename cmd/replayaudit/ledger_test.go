@@ -90,7 +90,7 @@ func TestABackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
 	expect(t, "ledger backup "+backup+c.service, exitUsage, "upgrade replayaudit", "left as it was")
 }
 
-func TestNorIsOneWhoseDamageHidesItsEntries(t *testing.T) {
+func TestABackupWhoseDamageHidesItsEntriesIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	c, backup := startCluster(t, 1), filepath.Join(t.TempDir(), "backup")
 	c.certify("run", 10, pb.Grade_clean)

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/logdisk"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -26,7 +26,7 @@ func init() {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		config.Folder = args[0]
-		if config.Secret, err = os.ReadFile(*secret); err != nil {
+		if config.Secret, err = storage.ReadFile(*secret); err != nil {
 			return err
 		}
 		return logdisk.Serve(cmd.Context(), config)

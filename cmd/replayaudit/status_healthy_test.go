@@ -64,7 +64,7 @@ func TestARunWithADoubtOrAnOpenCaseIsNotCalledHealthy(t *testing.T) {
 	}
 }
 
-func TestKnownBugARepairAnswersNoCaseWithSeveralSuspects(t *testing.T) {
+func TestStatusPassesAtOnceAfterTheRepairOfOneOfSeveralSuspects(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.write(untraced("run", 5, 0, 1, 2)...)
@@ -72,6 +72,5 @@ func TestKnownBugARepairAnswersNoCaseWithSeveralSuspects(t *testing.T) {
 	c.awaitVerdict(0, "run")
 	c.drain()
 	expect(t, "repair h2 --note swapped"+c.service, 0)
-	said, err := command("status", "run", c.service[1:]).Output()
-	fixture.StillOpen(t, err != nil && strings.Contains(string(said), "! unresolved at step 5"))
+	expect(t, "status run"+c.service, 0, "likely cause is host h2")
 }

@@ -63,7 +63,7 @@ func TestASupervisorGivesUpAtMostOneCheckpointThatTheServiceHasNotHeardOf(t *tes
 	}
 }
 
-func TestNorDoesASupervisorStartBesideTheJobOfOneThatWasKilled(t *testing.T) {
+func TestNoSupervisorStartsBesideTheJobOfOneThatWasKilled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	first := c.supervised("--hosts h0 --need 1 --grace 10m", "trap '' TERM; "+worker)

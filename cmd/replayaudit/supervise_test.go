@@ -193,7 +193,7 @@ func TestASupervisorCallsNoJobThatItKnowsNothingOfASuccess(t *testing.T) {
 }
 
 // The evidence that is missing may say that the job ended tainted.
-func TestNorOneWhoseLastCheckpointTheServiceHasNotHeardOf(t *testing.T) {
+func TestAJobWhoseLastCheckpointTheServiceHasNotHeardOfIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("run", 10, pb.Grade_clean)

@@ -51,7 +51,7 @@ func TestOneHostsReportOfTheLastCheckpointIsNoSuccess(t *testing.T) {
 	expect(t, "verify run"+c.service+" -- true", exitFinding, "no certificate yet")
 }
 
-func TestNorIsAResultThatOnlyTheFolderPutsInDoubt(t *testing.T) {
+func TestAResultThatOnlyTheFolderPutsInDoubtIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.superviseJob(func() {
@@ -130,7 +130,7 @@ func TestAJobOfAHaltedRunIsNoSuccess(t *testing.T) {
 		"REPLAYAUDIT_ACCEPT_DOUBTFUL=1")
 }
 
-func TestNorIsOneWhoseLastSaveIsTainted(t *testing.T) {
+func TestAJobWhoseLastSaveIsTaintedIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	for spoilt, code := range map[uint32]int{10: 0, 20: exitFinding} {
 		c := startCluster(t, 1)

@@ -15,7 +15,7 @@ import (
 func TestASupervisedVerifiersWorkerEndsThoughItIgnoresSIGTERM(t *testing.T) {
 	t.Parallel()
 	run := proof.Run{Folder: t.TempDir()}
-	folder, err := run.Begin(1, 2)
+	folder, err := run.Begin(t.Context(), 1, 2)
 	fixture.Must(t, err)
 	defer folder.End()
 	said, log, err := os.Pipe()

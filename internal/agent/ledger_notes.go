@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -31,10 +30,9 @@ func (n *ledgerNotes) update(run, folder string, feedback *pb.Feedback) {
 	if folder == "" || feedback == nil || feedback.Marks == nil {
 		return
 	}
-	stem := fmt.Sprint("attempts/", feedback.Attempt)
 	names := notes.NamesOfMarks(feedback.Attempt, *feedback.Marks, feedback.NewestMark, feedback.History)
 	if feedback.Tainted {
-		names = slices.Insert(names, 0, stem+".tainted")
+		names = slices.Insert(names, 0, fmt.Sprint("attempts/", feedback.Attempt, ".tainted"))
 	}
 	if n.isIdle(0) && !slices.Equal(names, n.written) {
 		done := make(chan []string, 1)
@@ -42,7 +40,7 @@ func (n *ledgerNotes) update(run, folder string, feedback *pb.Feedback) {
 		go func() {
 			defer close(done)
 			// Without the storage, or the right to write there, another try would not help.
-			if err := unlessAbsent(leaveNotes(run, folder, stem, names)); err == nil || errors.Is(err, fs.ErrPermission) {
+			if err := unlessAbsent(leaveNotes(run, folder, feedback.Attempt, names)); err == nil || errors.Is(err, fs.ErrPermission) {
 				done <- names
 			}
 		}()
@@ -63,25 +61,9 @@ func (n *ledgerNotes) isIdle(wait time.Duration) bool {
 }
 
 // leaveNotes writes only in that run's own folder, since a job chose the path, and only for a shared service.
-func leaveNotes(run, folder, stem string, names []string) error {
+func leaveNotes(run, folder string, attempt uint32, names []string) error {
 	if label, err := identity.ReadLabel(folder); err != nil || label.Run != run {
 		return err
 	}
-	root, err := os.OpenRoot(folder)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	if _, err := root.Lstat(stem + ".shared"); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if file, err := root.OpenFile(name, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o666); err == nil {
-			_ = file.Chmod(0o666) // The job touches it, against purges, and may be another user's.
-			file.Close()
-		} else if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return nil
+	return notes.WriteMarks(folder, attempt, names)
 }

@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -46,53 +47,56 @@ func IsMoved(path string) bool { return strings.Contains(path, "/"+movedAside+"/
 //
 // Retention may delete a checkpoint together with the folder around it, so a folder further up will do if it
 // is the run's.
-func Visible(c *pb.Checkpoint) bool {
-	if !filepath.IsAbs(c.GetPath()) {
-		return false
+func Visible(c *pb.Checkpoint) bool { return checkVisible(c) == nil }
+
+// checkVisible returns nil or an ErrUnseen.
+func checkVisible(c *pb.Checkpoint) error {
+	if !storage.IsAbs(c.GetPath()) {
+		return errNoFolder
 	}
 	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
-	parent, _, moved := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
+	parent, _, moved := strings.Cut(storage.Join(c.GetPath()), "/"+movedAside+"/")
 	if !moved {
-		parent = filepath.Dir(parent)
+		parent = storage.Dir(parent)
 	}
-	if info, err := os.Stat(parent); err == nil && info.IsDir() && !IsEmpty(parent) {
-		return true
+	info, err := storage.Stat(parent)
+	if err == nil && info.IsDir() && !IsEmpty(parent) {
+		return nil
+	} else if errors.Is(err, unix.EIO) {
+		err = fmt.Errorf("%w: %w", errNoFolder, err)
+	} else if err = storage.Failure(err); err != nil {
+		return unseen("its folder", err)
 	}
-	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
-		if exists(folder, "run.json") || exists(folder, "replayaudit", "run.json") {
-			return true
+	for folder := parent; folder != storage.Dir(folder); folder = storage.Dir(folder) {
+		for _, label := range []string{"run.json", "replayaudit/run.json"} {
+			if _, err := storage.Lstat(storage.Join(folder, label)); err == nil {
+				return nil
+			} else if storage.Failure(err) != nil {
+				return unseen("its folder", err)
+			}
 		}
 	}
-	return false
+	return cmp.Or(err, errNoFolder)
 }
 
 // IsEmpty reports whether a folder is known to hold nothing. So does a mount point whose storage is away.
 func IsEmpty(folder string) bool {
-	file, err := os.OpenFile(folder, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	_, err = file.Readdirnames(1)
-	return err == io.EOF
+	isEmpty := !storage.OnStore(folder) // There a folder exists only while it holds something.
+	return isEmpty && storage.Visit(folder, func(fs.DirEntry) bool { isEmpty = false; return false }) == nil && isEmpty
 }
 
-func exists(names ...string) bool {
-	_, err := os.Lstat(filepath.Join(names...))
-	return err == nil
-}
-
-func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
+func unseen(name string, cause error) error { return fmt.Errorf("%w: %s: %w", ErrUnseen, name, cause) }
 
 // explain says what it means that the named file of c could not be read. Only a file that is missing from a
 // folder that can be seen is lost. Any other failure is this machine's, and an ErrUnseen.
 func explain(c *pb.Checkpoint, name string, err error) error {
-	switch {
-	case !isMissing(err):
-		return fmt.Errorf("%w: %s: %w", ErrUnseen, name, err)
-	case !Visible(c):
-		return errNoFolder
-	case !exists(c.Path):
+	if !storage.IsAbsent(err) {
+		return unseen(name, err)
+	} else if err := checkVisible(c); err != nil {
+		return err
+	} else if _, err := storage.Lstat(c.Path); storage.Failure(err) != nil {
+		return unseen(name, err)
+	} else if err != nil {
 		return ErrGone
 	}
 	return fmt.Errorf("%s is missing", name)
@@ -101,68 +105,109 @@ func explain(c *pb.Checkpoint, name string, err error) error {
 // Verify returns why checkpoint c cannot be used, nil if it can, or an ErrUnseen. It checks every file's size,
 // and every file's digest unless the total exceeds MaxHashedBytes.
 func Verify(c *pb.Checkpoint) error {
-	if _, err := statFiles(c); err != nil {
+	p, _, err := statFiles(c)
+	if err != nil {
 		return err
 	}
-	return hashFiles(c)
+	return p.hashFiles()
 }
 
-// locate returns the path of one of a checkpoint's files. A framework's checkpoint may be a single
-// file, and then the audit's own files lie in a folder beside it.
-func locate(checkpoint, name string) string {
-	if info, err := os.Lstat(checkpoint); err != nil || !info.Mode().IsRegular() {
-		return filepath.Join(checkpoint, name)
-	}
-	if name == filepath.Base(checkpoint) {
-		return checkpoint
-	}
-	return filepath.Join(checkpoint+".audit", name)
+// place says where a checkpoint's files are. A framework's checkpoint may be a single file, and then the audit's own
+// files lie in a folder beside it.
+type place struct {
+	*pb.Checkpoint
+	folder string
+	single fs.FileInfo // nil unless it is such a file
+	survey storage.Survey
 }
 
-// stamp changes whenever a file is written or replaced. A writer can put back a file's
-// modification time, but not its change time.
-type stamp struct {
-	inode     uint64
-	changedNs int64
+func placeOf(c *pb.Checkpoint) (p place, err error) {
+	p = place{Checkpoint: c, folder: c.Path}
+	info, err := storage.Lstat(c.Path)
+	if err == nil && info.Mode().IsRegular() {
+		p.folder, p.single = c.Path+".audit", info
+	}
+	if err = storage.Failure(err); err == nil {
+		p.survey, err = storage.SurveyOf(p.folder)
+	}
+	if err != nil {
+		return p, unseen("its folder", err)
+	}
+	return p, nil
+}
+
+func (p place) isItself(name string) bool { return p.single != nil && name == filepath.Base(p.Path) }
+
+func (p place) locate(name string) string {
+	if p.isItself(name) {
+		return p.Path
+	}
+	return storage.Join(p.folder, name)
+}
+
+func (p place) stat(name string, followLink bool) (fs.FileInfo, error) {
+	if p.isItself(name) {
+		return p.single, nil
+	}
+	return p.survey(name, followLink)
+}
+
+// read returns the beginning of one of the files.
+func (p place) read(name string, limit int64) ([]byte, error) {
+	file, _, err := storage.OpenNoFollow(p.locate(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, limit))
 }
 
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
-func statFiles(c *pb.Checkpoint) ([]stamp, error) {
-	if !Visible(c) {
-		if _, err := os.Stat(filepath.Dir(c.GetPath())); errors.Is(err, unix.EIO) {
-			return nil, fmt.Errorf("%w: %w", errNoFolder, err)
+func statFiles(c *pb.Checkpoint) (p place, stamps []storage.Stamp, err error) {
+	if !storage.OnStore(c.GetPath()) { // There that costs requests, and explain does it if a file is missing.
+		if err := checkVisible(c); err != nil {
+			return p, nil, err
 		}
-		return nil, errNoFolder
 	}
 	if len(c.GetFiles()) == 0 {
-		return nil, errors.New("it has no files")
+		return p, nil, errors.New("it has no files")
 	}
-	if err := markedDamaged(c); err != nil {
-		return nil, err
+	if p, err = placeOf(c); err != nil {
+		return p, nil, err
+	} else if err := p.markedDamaged(); err != nil {
+		return p, nil, err
 	}
-	stamps := make([]stamp, len(c.Files))
-	err := forEachFile(c.Files, func(i int, f *pb.File) error {
+	stamps = make([]storage.Stamp, len(c.Files))
+	err = forEachFile(c.Files, func(i int, f *pb.File) error {
 		// The names come from the network, and must not lead out of the folder.
 		if !filepath.IsLocal(f.Name) || f.Name != filepath.Base(f.Name) {
 			return fmt.Errorf("%q is not a plain file name", f.Name)
 		}
-		var st unix.Stat_t
-		err := unix.Lstat(locate(c.Path, f.Name), &st)
+		info, err := p.stat(f.Name, false)
 		switch {
 		case err != nil:
-			return explain(c, f.Name, err)
-		case st.Mode&unix.S_IFMT != unix.S_IFREG:
+			return missing{f.Name, err}
+		case !info.Mode().IsRegular():
 			return fmt.Errorf("%s is not a regular file", f.Name)
-		case uint64(st.Size) != f.SizeBytes:
-			return fmt.Errorf("%s has %d bytes, and had %d", f.Name, st.Size, f.SizeBytes)
+		case uint64(info.Size()) != f.SizeBytes:
+			return fmt.Errorf("%s has %d bytes, and had %d", f.Name, info.Size(), f.SizeBytes)
 		}
-		stamps[i] = stamp{inode: st.Ino, changedNs: st.Ctim.Nano()}
+		stamps[i] = storage.StampOf(info)
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = p.statListed()
 	}
-	return stamps, statListed(c)
+	if first, is := err.(missing); is {
+		err = explain(c, first.name, first.error)
+	}
+	return p, stamps, err
+}
+
+// missing is a file that could not be looked at. Only the first is explained, since that takes more requests.
+type missing struct {
+	name string
+	error
 }
 
 // forEachFile returns the error of the first file that has one. It looks at many at once, since each look is a
@@ -184,39 +229,63 @@ func forEachFile[File any](files []File, look func(int, File) error) error {
 }
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
-func markedDamaged(c *pb.Checkpoint) error {
-	marker := locate(c.Path, DamageMarker)
-	if _, err := os.Lstat(marker); isMissing(err) {
+func (p place) markedDamaged() error {
+	if _, err := p.stat(DamageMarker, false); storage.IsAbsent(err) {
 		return nil
 	} else if err != nil {
-		return explain(c, DamageMarker, err)
+		return unseen(DamageMarker, err)
 	}
-	var reason []byte
-	if file, err := open(marker); err == nil {
-		defer file.Close()
-		reason, _ = io.ReadAll(io.LimitReader(file, maxReasonBytes))
-	}
+	reason, _ := p.read(DamageMarker, maxReasonBytes)
 	return fmt.Errorf("the job could not load it, and wrote in %s: %q", DamageMarker, reason)
 }
 
-func hashFiles(c *pb.Checkpoint) error {
-	tooLarge := totalBytes(c) > MaxHashedBytes
-	return hashEach(c, slices.DeleteFunc(slices.Clone(c.Files), func(f *pb.File) bool { return tooLarge && f.Name != manifest }))
+func (p place) hashFiles() error {
+	tooLarge := totalBytes(p.Checkpoint) > MaxHashedBytes
+	return p.hashEach(slices.DeleteFunc(slices.Clone(p.Files), func(f *pb.File) bool { return tooLarge && f.Name != manifest }))
 }
 
 // hashEach goes on past a file that it cannot read, since another may show damage.
-func hashEach(c *pb.Checkpoint, files []*pb.File) (unread error) {
-	for _, f := range files {
-		digest, err := Digest(locate(c.Path, f.Name))
-		if err != nil {
-			if unread = explain(c, f.Name, err); !errors.Is(unread, ErrUnseen) {
+func (p place) hashEach(files []*pb.File) (unread error) {
+	for i, found := range p.digests(len(files), func(i int) string { return files[i].Name }) {
+		if found.err != nil {
+			if unread = explain(p.Checkpoint, files[i].Name, found.err); !errors.Is(unread, ErrUnseen) || storage.Failure(unread) != nil {
 				return unread
 			}
-		} else if digest != f.Digest {
-			return fmt.Errorf("%s has changed since it was certified", f.Name)
+		} else if found.digest != files[i].Digest {
+			return fmt.Errorf("%s has changed since it was certified", files[i].Name)
 		}
 	}
 	return unread
+}
+
+type hashing struct {
+	digest string
+	err    error
+}
+
+// digests hashes so many files, in order. It reads several objects at once, since one connection to a store is slow.
+func (p place) digests(count int, nameOf func(int) string) iter.Seq2[int, hashing] {
+	atOnce := 1
+	if storage.OnStore(p.Path) {
+		atOnce = 16
+	}
+	return func(yield func(int, hashing) bool) {
+		for from := 0; from < count; from += atOnce {
+			batch := make([]hashing, min(atOnce, count-from))
+			var all sync.WaitGroup
+			hash := func(i int) { batch[i].digest, batch[i].err = Digest(p.locate(nameOf(from + i))) }
+			for i := 1; i < len(batch); i++ {
+				all.Go(func() { hash(i) })
+			}
+			hash(0)
+			all.Wait()
+			for i, found := range batch {
+				if !yield(from+i, found) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func totalBytes(c *pb.Checkpoint) (total uint64) {
@@ -228,15 +297,11 @@ func totalBytes(c *pb.Checkpoint) (total uint64) {
 
 // Digest returns a file's XXH3-128 in canonical hexadecimal.
 func Digest(path string) (string, error) {
-	file, err := open(path)
+	file, info, err := storage.OpenNoFollow(path)
 	if err != nil {
 		return "", err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return "", err
-	}
 	hash := xxh3.New()
 	// A host chose the path, and a file in /proc gives far more than its size.
 	if _, err := io.Copy(hash, io.LimitReader(file, info.Size())); err != nil {
@@ -244,11 +309,6 @@ func Digest(path string) (string, error) {
 	}
 	sum := hash.Sum128().Bytes()
 	return hex.EncodeToString(sum[:]), nil
-}
-
-// open opens a file for reading, without following a symbolic link or blocking on a named pipe.
-func open(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 }
 
 // ID identifies a checkpoint by its path and its contents. The path alone is not enough, because a job that

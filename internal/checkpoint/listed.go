@@ -4,9 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -14,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -33,21 +32,20 @@ type listing struct {
 }
 
 // readListing returns an empty one unless the manifest is as certified. If it is not, hashFiles says so.
-func readListing(c *pb.Checkpoint) (l listing) {
-	i := slices.IndexFunc(c.Files, func(f *pb.File) bool { return f.Name == manifest })
+// Only a store's failure is an error.
+func (p place) readListing() (l listing, err error) {
+	i := slices.IndexFunc(p.Files, func(f *pb.File) bool { return f.Name == manifest })
 	if i < 0 {
-		return l
+		return l, nil
 	}
-	file, err := open(locate(c.Path, manifest))
-	if err != nil {
-		return l
+	text, err := p.read(manifest, maxManifestBytes)
+	if storage.Failure(err) != nil {
+		return l, unseen(manifest, err)
 	}
-	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, maxManifestBytes))
-	if sum := xxh3.Hash128(text).Bytes(); hex.EncodeToString(sum[:]) != c.Files[i].Digest || json.Unmarshal(text, &l) != nil {
-		return listing{}
+	if sum := xxh3.Hash128(text).Bytes(); hex.EncodeToString(sum[:]) != p.Files[i].Digest || json.Unmarshal(text, &l) != nil {
+		return listing{}, nil
 	}
-	return l
+	return l, nil
 }
 
 // uncertified returns the names of the listed files, unless the certificate has them all.
@@ -66,16 +64,19 @@ func (l listing) uncertified(c *pb.Checkpoint) []string {
 }
 
 // statListed checks that the files which only the manifest lists are there, at their sizes.
-func statListed(c *pb.Checkpoint) error {
-	l, total := readListing(c), new(atomic.Int64)
-	names := l.uncertified(c)
-	err := forEachFile(names, func(_ int, name string) error {
+func (p place) statListed() error {
+	l, err := p.readListing()
+	if err != nil {
+		return err
+	}
+	names, total := l.uncertified(p.Checkpoint), new(atomic.Int64)
+	err = forEachFile(names, func(_ int, name string) error {
 		if !filepath.IsLocal(name) {
 			return fmt.Errorf("its manifest lists %q, which is outside it", name)
 		}
-		info, err := os.Stat(locate(c.Path, name))
+		info, err := p.stat(name, true)
 		if err != nil {
-			return explain(c, name, err)
+			return missing{name, err}
 		}
 		if size, listed := l.Files[name][0].(float64); listed && float64(info.Size()) != size {
 			return fmt.Errorf("%s has %d bytes, and had %.0f", name, info.Size(), size)
@@ -91,5 +92,10 @@ func statListed(c *pb.Checkpoint) error {
 
 // FullyHashed reports whether Verify reads all of c's files. Of the others it checks only the size.
 func FullyHashed(c *pb.Checkpoint) bool {
-	return totalBytes(c) <= MaxHashedBytes && readListing(c).uncertified(c) == nil
+	p, err := placeOf(c)
+	if err != nil || totalBytes(c) > MaxHashedBytes {
+		return false
+	}
+	l, err := p.readListing()
+	return err == nil && l.uncertified(c) == nil
 }

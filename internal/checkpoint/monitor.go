@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 var (
@@ -55,7 +55,7 @@ type Monitor struct {
 }
 
 type hashResult struct {
-	stamps []stamp // nil unless they can vouch for the contents
+	stamps []storage.Stamp // nil unless they can vouch for the contents
 	err    error
 	due    time.Time
 }
@@ -105,11 +105,11 @@ func (m *Monitor) CheckNow() error {
 // look runs one check in the background, given the last hashing, and publishes the result.
 func (m *Monitor) look(hashed hashResult) {
 	start := time.Now()
-	stamps, err := m.stat()
+	p, stamps, err := m.stat()
 	rest := min(statRestFactor*time.Since(start), maxStatRest)
 	changed := err == nil && !slices.Equal(stamps, hashed.stamps)
 	if changed {
-		hashed = m.hash(stamps)
+		hashed = p.hash(stamps)
 	}
 	if m.seen = m.seen || !errors.Is(err, ErrUnseen); m.seen && errors.Is(err, errNoFolder) {
 		err = ErrVanished
@@ -122,9 +122,10 @@ func (m *Monitor) look(hashed hashResult) {
 	}
 	if err == nil {
 		err = m.hashed.err
-		if !m.rehashing && time.Now().After(m.hashed.due) {
+		// A store scrubs its own disks, and may charge for each byte that is read.
+		if !m.rehashing && time.Now().After(m.hashed.due) && !storage.OnStore(p.Path) {
 			m.rehashing = true
-			go m.rehash(stamps)
+			go m.rehash(p, stamps)
 		}
 	}
 	m.result, m.validUntil = err, start.Add(rest)
@@ -132,14 +133,14 @@ func (m *Monitor) look(hashed hashResult) {
 	m.looking = nil
 }
 
-func (m *Monitor) stat() ([]stamp, error) {
+func (m *Monitor) stat() (place, []storage.Stamp, error) {
 	if m.list != nil {
-		if _, err := os.Stat(m.checkpoint.Path); err != nil {
-			return nil, explain(m.checkpoint, "its folder", err)
+		if _, err := storage.Stat(m.checkpoint.Path); err != nil {
+			return place{}, nil, explain(m.checkpoint, "its folder", err)
 		}
 		listed, err := m.list()
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+			return place{}, nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
 		m.checkpoint, m.list = listed, nil
 	}
@@ -148,21 +149,21 @@ func (m *Monitor) stat() ([]stamp, error) {
 
 // rehash looks for silent corruption. Check does not wait for it, since nothing suggests that the files have
 // changed.
-func (m *Monitor) rehash(stamps []stamp) {
-	hashed := m.hash(stamps)
+func (m *Monitor) rehash(p place, stamps []storage.Stamp) {
+	hashed := p.hash(stamps)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.hashed, m.rehashing = hashed, false
 }
 
-func (m *Monitor) hash(stamps []stamp) hashResult {
+func (p place) hash(stamps []storage.Stamp) hashResult {
 	start := time.Now()
-	err := hashFiles(m.checkpoint)
+	err := p.hashFiles()
 	rest := max(hashRestFactor*time.Since(start), minHashRest)
-	if size := totalBytes(m.checkpoint); size <= MaxHashedBytes {
+	if size := totalBytes(p.Checkpoint); size <= MaxHashedBytes {
 		rest = max(rest, time.Duration(size/rehashBytesPerS)*time.Second)
 	}
-	if slices.ContainsFunc(stamps, func(s stamp) bool { return start.Sub(time.Unix(0, s.changedNs)).Abs() < clockTick }) {
+	if slices.ContainsFunc(stamps, func(s storage.Stamp) bool { return start.Sub(time.Unix(0, s.ChangedNs)).Abs() < clockTick }) || storage.Failure(err) != nil {
 		stamps = nil
 	}
 	return hashResult{stamps: stamps, err: err, due: time.Now().Add(rest)}

@@ -17,34 +17,37 @@ const prime = 1<<61 - 1
 
 // VerifyWhole is Verify without a limit: it also hashes a large checkpoint, and the files that only the manifest lists.
 func VerifyWhole(c *pb.Checkpoint) error {
-	if _, err := statFiles(c); err != nil {
+	p, _, err := statFiles(c)
+	if err != nil {
 		return err
 	}
-	if err := hashEach(c, c.Files); err != nil {
+	if err := p.hashEach(c.Files); err != nil {
 		return err
 	}
-	l := readListing(c)
+	l, err := p.readListing()
+	if err != nil {
+		return err
+	}
 	names := l.uncertified(c)
 	if names != nil && l.SizeBytes > 0 {
-		return l.checkShards(c)
+		return l.checkShards(p)
 	}
 	var listed []*pb.File
 	for _, name := range names {
 		digest, _ := l.Files[name][1].(string)
 		listed = append(listed, &pb.File{Name: name, Digest: digest})
 	}
-	return hashEach(c, listed)
+	return p.hashEach(listed)
 }
 
 // checkShards compares the shards with the sum of their digests, as python/replayaudit/torch/checkpoint/saving.py takes it.
-func (l listing) checkShards(c *pb.Checkpoint) error {
+func (l listing) checkShards(p place) error {
 	sum := uint64(0)
-	for rank := range l.Ranks {
-		digest, err := Digest(locate(c.Path, shardName(rank)))
-		if err != nil {
-			return explain(c, shardName(rank), err)
+	for rank, found := range p.digests(l.Ranks, shardName) {
+		if found.err != nil {
+			return explain(p.Checkpoint, shardName(rank), found.err)
 		}
-		sum = (sum + draw(strconv.Itoa(rank), digest)) % prime
+		sum = (sum + draw(strconv.Itoa(rank), found.digest)) % prime
 	}
 	if sum != l.Digests {
 		return errors.New("a shard has changed since it was certified")

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // RunIn returns the name by which to ask the service for the run that a folder belongs to. status calls the
@@ -24,8 +24,7 @@ func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, 
 		return "", err
 	}
 	run := label.Run
-	here, _ := os.Stat(folder)
-	if there, _ := os.Stat(label.Folder); !os.SameFile(here, there) {
+	if !storage.Same(folder, label.Folder) {
 		return "", fmt.Errorf("%s was copied or moved from %s, and the service knows only the checkpoints there; ask for %s to see those, "+
 			"and give the job the same checkpoint in this folder", folder, label.Folder, run)
 	}

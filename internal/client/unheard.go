@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // A run's folder may have checkpoints whose evidence is still in the hosts' spools, or was lost with the ledger.
@@ -25,8 +23,8 @@ func (p Point) Compare(q Point) int {
 
 // pointsIn returns the checkpoints that the entries of a folder are named after. The folder need not exist.
 func pointsIn(folder string) (points []Point, err error) {
-	entries, err := os.ReadDir(folder)
-	if err != nil && !notes.IsAbsent(err) {
+	entries, err := storage.List(folder)
+	if err != nil && !storage.IsAbsent(err) {
 		return nil, fmt.Errorf("the run's checkpoints cannot be listed: %w", err)
 	}
 	for _, entry := range entries {
@@ -44,7 +42,7 @@ func CheckpointsAfter(folder string, after Point) ([]Point, error) {
 		return nil, nil
 	}
 	own, err1 := pointsIn(folder)
-	trails, err2 := pointsIn(filepath.Join(folder, "trails"))
+	trails, err2 := pointsIn(storage.Join(folder, "trails"))
 	points := slices.DeleteFunc(append(own, trails...), func(p Point) bool { return p.Compare(after) <= 0 })
 	slices.SortFunc(points, Point.Compare)
 	return slices.Compact(points), cmp.Or(err1, err2)
@@ -92,8 +90,8 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 	if len(later) == 0 {
 		return nil
 	}
-	reported, err := os.ReadFile(filepath.Join(folder, "reported"))
-	if err != nil && !notes.IsAbsent(err) {
+	reported, err := storage.ReadFile(storage.Join(folder, "reported"))
+	if err != nil && !storage.IsAbsent(err) {
 		return fmt.Errorf("cannot tell which checkpoints were reported: %w", err)
 	}
 	// Restarts from step 0 may each have been killed at their first checkpoint.

@@ -10,15 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
-	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/exports"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -62,8 +62,10 @@ func (c *Certificate) sums(digest string) []byte {
 // Check returns a folder's certificate and its SHA-256, if the folder has just the files that it lists. Hidden ones do not
 // count, as git and model hubs add theirs.
 func Check(folder string) (c *Certificate, digest string, err error) {
-	data, err := readSmall(filepath.Join(folder, CertificateName))
-	if err != nil {
+	data, err := readSmall(storage.Join(folder, CertificateName))
+	if storage.Failure(err) != nil {
+		return nil, "", err
+	} else if err != nil {
 		return nil, "", fmt.Errorf("there is no certificate: %w", err)
 	}
 	sum := sha256.Sum256(data)
@@ -74,36 +76,43 @@ func Check(folder string) (c *Certificate, digest string, err error) {
 	case err != nil || c.Version < 1 || len(c.Files) == 0:
 		return nil, "", errors.New("the certificate is damaged")
 	}
-	if sums, _ := readSmall(filepath.Join(folder, SumsName)); !bytes.Equal(sums, c.sums(digest)) {
+	if sums, err := readSmall(storage.Join(folder, SumsName)); storage.Failure(err) != nil {
+		return nil, "", err
+	} else if !bytes.Equal(sums, c.sums(digest)) {
 		return nil, "", fmt.Errorf("%s is missing, or it or the certificate has changed", SumsName)
 	}
 	var problems []error
 	for _, name := range slices.Sorted(maps.Keys(c.Files)) {
 		if !isPlainName(name) {
 			return nil, "", fmt.Errorf("the certificate lists %q, which is no name of a file in its folder", name)
-		} else if found, err := digestOf(filepath.Join(folder, name)); err != nil {
+		} else if found, err := digestOf(storage.Join(folder, name)); err != nil {
 			problems = append(problems, err)
 		} else if found != c.Files[name] {
 			problems = append(problems, fmt.Errorf("%s is not the file that was delivered", name))
 		}
 	}
-	err = fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch isHidden := name != "." && strings.HasPrefix(name, "."); {
-		case err != nil:
-			return err
-		case isHidden && entry.IsDir():
-			return fs.SkipDir
-		case name == exports.MarkName:
-			problems = append(problems, fmt.Errorf("its run has put it in doubt since; see %s", name))
-		case !isHidden && !entry.IsDir() && c.Files[name] == "" && name != CertificateName && name != SumsName:
-			problems = append(problems, fmt.Errorf("%q is not in the certificate", name))
-		}
-		return nil
-	})
-	if err = errors.Join(append(problems, err)...); err != nil {
+	if err = errors.Join(append(problems, c.strangers(folder, "")...)...); err != nil {
 		return nil, "", err
 	}
 	return c, digest, nil
+}
+
+// strangers returns a problem for each file that the certificate does not list, in a folder within a delivery.
+func (c *Certificate) strangers(delivery, within string) []error {
+	entries, err := storage.List(storage.Join(delivery, within))
+	problems := []error{err}
+	for _, entry := range entries {
+		switch name := path.Join(within, entry.Name()); {
+		case strings.HasPrefix(name, "."):
+		case name == exports.MarkName:
+			problems = append(problems, fmt.Errorf("its run has put it in doubt since; see %s", name))
+		case entry.IsDir():
+			problems = append(problems, c.strangers(delivery, name)...)
+		case c.Files[name] == "" && name != CertificateName && name != SumsName:
+			problems = append(problems, fmt.Errorf("%q is not in the certificate", name))
+		}
+	}
+	return problems
 }
 
 // isPlainName leaves out the names that sha256sum would have to escape.
@@ -111,27 +120,10 @@ func isPlainName(name string) bool {
 	return filepath.IsLocal(name) && !strings.ContainsAny(name, "\\\r\n")
 }
 
-// openFile refuses what could be read for ever, such as a pipe.
-func openFile(path string) (*os.File, error) {
-	if info, err := os.Stat(path); err != nil {
-		return nil, err
-	} else if !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a plain file", path)
-	}
-	return os.Open(path)
-}
-
-func readSmall(path string) ([]byte, error) {
-	file, err := openFile(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, maxCertificateBytes))
-}
+func readSmall(path string) ([]byte, error) { return storage.ReadRange(path, 0, maxCertificateBytes) }
 
 func digestOf(path string) (string, error) {
-	file, err := openFile(path)
+	file, _, err := storage.Open(path)
 	if err != nil {
 		return "", err
 	}

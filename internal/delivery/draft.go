@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -15,6 +16,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // Draft is a hidden folder beside a delivery's place. It gets its certificate last, and that place only once it is whole.
@@ -22,18 +25,23 @@ type Draft struct {
 	Path, Out string
 	// Lock keeps a second delivery out. A process that writes into the draft must inherit it.
 	Lock *os.File
+	// lease does that if Out is on a store.
+	lease *storage.Lock
 }
 
 // Begin takes over the draft of a delivery that was killed. out must be new, or an empty folder.
 func Begin(out string) (*Draft, error) {
+	if storage.OnStore(out) {
+		return beginUpload(storage.Join(out))
+	}
 	out, err := filepath.Abs(out)
 	if real, failed := filepath.EvalSymlinks(out); failed == nil {
 		out = real
 	}
 	if entries, unread := os.ReadDir(out); len(entries) > 0 || unread != nil && !errors.Is(unread, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is in use, and nothing is overwritten; give a new folder", out)
+		return nil, errInUse(out)
 	}
-	d := &Draft{Path: filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".partial"), Out: out}
+	d := &Draft{Path: draftOf(out), Out: out}
 	if err = cmp.Or(err, os.MkdirAll(d.Path, 0o777)); err != nil {
 		return nil, err
 	}
@@ -56,6 +64,14 @@ func Begin(out string) (*Draft, error) {
 	return d, nil
 }
 
+func draftOf(out string) string {
+	return storage.Join(storage.Dir(out), "."+filepath.Base(out)+".partial")
+}
+
+func errInUse(out string) error {
+	return fmt.Errorf("%s is in use, and nothing is overwritten; give a new folder", out)
+}
+
 func (d *Draft) isInPlace() bool {
 	locked, _ := d.Lock.Stat()
 	there, _ := os.Stat(d.Path)
@@ -67,7 +83,9 @@ func (d *Draft) Close() {
 	if d.isInPlace() {
 		_ = os.RemoveAll(d.Path)
 	}
-	d.Lock.Close()
+	if d.Lock.Close(); d.lease != nil {
+		d.lease.Unlock()
+	}
 }
 
 // Add copies in a file of the user's, and lists it as ungraded. It may replace only another such file.
@@ -77,7 +95,7 @@ func (d *Draft) Add(c *Certificate, path string) error {
 	if c.Files[name] != "" && !isUngraded || name == CertificateName || name == SumsName || mayHoldWeights(name) || !isPlainName(name) {
 		return fmt.Errorf("%s cannot be added, since it could pass for certified weights or for their certificate", path)
 	}
-	from, err := openFile(path)
+	from, _, err := storage.Open(path)
 	if err != nil {
 		return err
 	}
@@ -93,7 +111,7 @@ func (d *Draft) Add(c *Certificate, path string) error {
 	if !isUngraded {
 		c.Ungraded = append(c.Ungraded, name)
 	}
-	c.Files[name], err = digestOf(path)
+	c.Files[name], err = digestOf(to.Name())
 	return err
 }
 
@@ -103,7 +121,7 @@ func mayHoldWeights(name string) bool {
 
 // Publish certifies the draft and gives it its place. It returns the certificate's SHA-256.
 // isStillSound is asked once the files are on the disk, which may have taken long.
-func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest string, err error) {
+func (d *Draft) Publish(ctx context.Context, c *Certificate, isStillSound func() error) (digest string, err error) {
 	if err = syncAll(d.Path); err != nil {
 		return "", err
 	} else if err = isStillSound(); err != nil {
@@ -119,6 +137,9 @@ func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest strin
 	}
 	if _, digest, err = Check(d.Path); err != nil {
 		return "", fmt.Errorf("what was written does not read back: %w", err)
+	}
+	if d.lease != nil {
+		return digest, d.upload(ctx, c, digest, isStillSound)
 	}
 	if err = unix.Rename(d.Path, d.Out); err != nil { // Unlike os.Rename, it replaces an empty folder.
 		return "", fmt.Errorf("cannot make %s: %w", d.Out, err)

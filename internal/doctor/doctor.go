@@ -22,6 +22,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -199,25 +200,27 @@ func (c Config) checkSpool() []Finding {
 // checkFolder checks that the run's folder can be written. It leaves a marker file for this host and looks for
 // another machine's, which is the only way for one to tell shared storage from a local disk.
 func (c Config) checkFolder(machine []string) Finding {
-	traces := filepath.Join(c.Folder, "doctor")
-	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
+	traces := storage.Join(c.Folder, "doctor")
+	err := storage.MkdirAll(traces)
+	if !storage.OnStore(traces) {
+		err = errors.Join(err, tryWriting(traces))
+	}
 	if err == nil {
-		var trace *os.File
-		if trace, err = os.OpenFile(filepath.Join(traces, filepath.Base(c.Host)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o666); err == nil {
-			_, err = trace.WriteString(strings.Join(machine, " "))
-			err = errors.Join(err, trace.Close())
-		}
+		err = storage.WriteWithin(traces, filepath.Base(c.Host), []byte(strings.Join(machine, " ")))
 	}
 	if err != nil {
 		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)
 	}
-	entries, _ := os.ReadDir(traces)
+	entries, err := storage.List(traces)
+	if storage.Failure(err) != nil {
+		return found("storage", Warning, "%s can be written, but not listed: %v", c.Folder, err)
+	}
 	ownNames := ""
 	for _, each := range entries {
 		if each.Name() == c.Host || !each.Type().IsRegular() || strings.HasPrefix(each.Name(), ".") {
 			continue
 		}
-		marker, _ := os.ReadFile(filepath.Join(traces, each.Name())) // One that cannot be read shows nothing.
+		marker, _ := storage.ReadFile(storage.Join(traces, each.Name())) // One that cannot be read shows nothing.
 		theirs := strings.Fields(string(marker))
 		if len(theirs) > 0 && !slices.ContainsFunc(theirs, func(id string) bool { return slices.Contains(machine, id) }) {
 			return found("storage", OK, "%s can be written, and is shared with other hosts, such as %s", c.Folder, each.Name())
@@ -240,6 +243,9 @@ func machineIDs() (ids []string) {
 
 // checkLocks warns of storage on which the library refuses to start a job's own service.
 func checkLocks(folder string, flock func(fd, how int) error) []Finding {
+	if storage.OnStore(folder) { // A job there always needs a shared service.
+		return nil
+	}
 	file, err := os.CreateTemp(folder, ".doctor-*")
 	if err != nil {
 		return nil // checkFolder says so.

@@ -1,19 +1,21 @@
 package doctor
 
 import (
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // checkLog tells what the run's newest attempt said of its replay log. It finds nothing before the run's first step.
 func checkLog(folder string) []Finding {
-	notes, _ := os.ReadDir(filepath.Join(folder, "logged"))
+	notes, err := storage.List(storage.Join(folder, "logged"))
+	if storage.Failure(err) != nil {
+		return []Finding{found("replay log", Warning, "cannot tell whether it is on: %v", err)}
+	}
 	newest := 0
 	for _, note := range notes {
 		if attempt, err := strconv.Atoi(strings.TrimSuffix(note.Name(), ".json")); err == nil {
@@ -24,7 +26,7 @@ func checkLog(folder string) []Finding {
 		return nil
 	}
 	logged := &pb.LoggedAttempt{}
-	data, err := os.ReadFile(filepath.Join(folder, "logged", strconv.Itoa(newest)+".json"))
+	data, err := storage.ReadFile(storage.Join(folder, "logged", strconv.Itoa(newest)+".json"))
 	if err == nil {
 		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, logged)
 	}

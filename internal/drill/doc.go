@@ -1,6 +1,6 @@
 // Package drill is the end-to-end fault test. It starts a real cluster, trains under it, stages a scenario's
 // faults, and checks what happened against the promises. The product never sees the scenario or the
-// injector's log. docs/drills.md describes scenarios and histories.
+// injector's log. scenarios/README.md describes scenarios and histories.
 //
 // A drill has one cluster, a job for each [[run]] table and an event for each [[event]] table. All of them
 // write to the history, which is the only thing that the final check reads.

@@ -95,7 +95,7 @@ var checks = map[string]want{
 	}},
 }
 
-func TestChecks(t *testing.T) {
+func TestEachCheckScenarioHasItsExpectedOutcome(t *testing.T) {
 	t.Parallel()
 	files, _ := filepath.Glob(repository("scenarios/checks/*.toml"))
 	if len(files) != len(checks) {

@@ -11,7 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 )
 
-// line is what a trainer prints; see docs/drills.md.
+// line is what a trainer prints; see scenarios/README.md.
 type line struct {
 	history.Record
 	Loss      float64  `json:"loss"`

@@ -15,7 +15,7 @@ import (
 )
 
 // trainer is a kind of training job. Its processes print the lines and end with the exit codes that
-// docs/drills.md lists; the rest of the drill knows nothing else about them.
+// scenarios/README.md lists; the rest of the drill knows nothing else about them.
 type trainer interface {
 	// prepare writes what the workers read as they start.
 	prepare(j *job) error

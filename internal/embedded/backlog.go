@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // backlog is the evidence that was in the spools when the service started. Any record may withdraw a
@@ -33,7 +33,7 @@ func listBacklog(dir string) *backlog {
 func (b *backlog) list(folder string) {
 	subfolders := subfoldersIn[filepath.Base(folder)]
 	entries, err := os.ReadDir(folder)
-	if delete(b.unlisted, folder); err != nil && !notes.IsAbsent(err) {
+	if delete(b.unlisted, folder); err != nil && !storage.IsAbsent(err) {
 		b.unlisted[folder] = true
 		return
 	}
@@ -70,7 +70,7 @@ func (b *backlog) heldNames() func(string) bool {
 // linkSecondSpools lets the agents find each second spool, though the workers' links lead to where the folder was
 // before a move. It leaves them alone if they may hold a shared service's evidence.
 func linkSecondSpools(folder string) {
-	if _, err := os.Stat(filepath.Join(folder, "launches", "shared-service")); !notes.IsAbsent(err) {
+	if _, err := os.Stat(filepath.Join(folder, "launches", "shared-service")); !storage.IsAbsent(err) {
 		return
 	}
 	links, _ := filepath.Glob(filepath.Join(escaped(dirOf(folder)), "spools", "*", "overflow", "*"))
@@ -98,7 +98,7 @@ func (b *backlog) look() (unread []string, held int) {
 	}
 	unread = slices.Collect(maps.Keys(b.unlisted))
 	for path, isHeld := range b.held {
-		if info, err := os.Lstat(path); notes.IsAbsent(err) || err == nil && !info.Mode().IsRegular() {
+		if info, err := os.Lstat(path); storage.IsAbsent(err) || err == nil && !info.Mode().IsRegular() {
 			delete(b.held, path)
 		} else if isHeld {
 			held++

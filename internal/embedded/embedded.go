@@ -28,6 +28,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/server"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -42,8 +43,11 @@ const (
 
 // Exists reports whether the run in this folder has an embedded service, or may have one that cannot be read.
 func Exists(folder string) bool {
+	if storage.OnStore(folder) { // A ledger needs a file system.
+		return false
+	}
 	_, err := os.Stat(filepath.Join(dirOf(folder), "spools"))
-	return !notes.IsAbsent(err)
+	return !storage.IsAbsent(err)
 }
 
 // Serve runs the service for the run in folder until ctx ends. If another process is running it, Serve waits
@@ -60,7 +64,7 @@ func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progr
 			return nil
 		} else if errors.Is(err, errLeaseLost) {
 			reason = err.Error()
-		} else if waitsFor == "" || !notes.IsAbsent(err) {
+		} else if waitsFor == "" || !storage.IsAbsent(err) {
 			return err
 		}
 		if reason != waitsFor {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -46,21 +46,21 @@ type entry struct {
 	WrittenNs int64           `json:"written_ns"`
 }
 
-func listingOf(folder string) string { return filepath.Join(folder, "exports", "in-doubt") }
+func listingOf(folder string) string { return storage.Join(folder, "exports", "in-doubt") }
 
 // Add lists the folder that holds a file among a run's exports.
 func Add(folder, file string, lineage json.RawMessage) error {
-	info, err := os.Stat(file)
+	info, err := storage.Stat(file)
 	if err != nil {
 		return err
 	}
-	e := entry{filepath.Join(filepath.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
+	e := entry{storage.Join(storage.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
 	data, err := json.Marshal(e)
-	listed := filepath.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
-	if err = cmp.Or(err, os.MkdirAll(listingOf(folder), 0o777), os.WriteFile(listed+".tmp", data, 0o666)); err != nil {
+	listed := storage.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
+	if err = cmp.Or(err, storage.MkdirAll(listingOf(folder))); err != nil {
 		return err
 	}
-	return os.Rename(listed+".tmp", listed)
+	return storage.Replace(listed, listed+".tmp", data)
 }
 
 // Settle makes the marks of a run's exports match their doubts: all, or those of the entry with one name. doubtOf returns ""
@@ -69,15 +69,16 @@ func Settle(folder, only string, doubtOf func(*pb.Lineage) (string, error)) (all
 	listing := listingOf(folder)
 	names := []string{only}
 	if only == "" {
-		if names, err = fs.Glob(os.DirFS(listing), "*"); len(names) == 0 { // Glob hides errors.
-			if _, err = os.ReadDir(listing); errors.Is(err, fs.ErrNotExist) {
-				err = nil
-			}
+		var entries []fs.DirEntry
+		entries, err = storage.List(listing)
+		names = nil
+		for _, each := range entries {
+			names = append(names, each.Name())
 		}
 	}
 	var unanswered error
 	for _, name := range names {
-		export, failure := settle(folder, filepath.Join(listing, name), func(l *pb.Lineage) (doubt string, _ error) {
+		export, failure := settle(folder, storage.Join(listing, name), func(l *pb.Lineage) (doubt string, _ error) {
 			if l.Grade == pb.Grade_tainted {
 				return "they are tainted", nil
 			} else if unanswered == nil { // One wait for a silent service is enough.
@@ -100,7 +101,7 @@ func Settle(folder, only string, doubtOf func(*pb.Lineage) (string, error)) (all
 func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*Export, error) {
 	for range mostRounds {
 		e, lineage := entry{}, &pb.Lineage{}
-		data, err := os.ReadFile(listed)
+		data, err := storage.ReadFile(listed)
 		if errors.Is(err, fs.ErrNotExist) || strings.HasSuffix(listed, ".tmp") {
 			return nil, nil
 		}
@@ -111,8 +112,10 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 		if !strings.HasSuffix(e.Mark, MarkName) {
 			return nil, nil
 		}
-		path, isSame := e.find()
-		if path == "" {
+		path, isSame, err := e.find()
+		if err != nil {
+			return nil, err
+		} else if path == "" {
 			e.forget(listed)
 			return nil, nil
 		}
@@ -120,21 +123,21 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 		if err != nil {
 			return nil, err
 		}
-		if now, _ := os.ReadFile(listed); string(now) != string(data) {
+		if now, _ := storage.ReadFile(listed); string(now) != string(data) {
 			continue
 		}
 		mark, export := e.markOf(path), &Export{path, lineage.Attempt, lineage.Step, doubt}
-		if isMissing(e.path()) && mark != e.Mark {
-			defer os.Remove(e.Mark)
+		if mark != e.Mark && isMissing(e.path()) {
+			defer storage.Remove(e.Mark)
 		}
 		text := fmt.Sprintf("These weights, of step %d, may be wrong: %s.\nSee: replayaudit exports %s\n", lineage.Step, doubt, folder)
-		switch had, _ := os.ReadFile(mark); {
+		switch had, unread := storage.ReadFile(mark); {
+		case storage.Failure(unread) != nil:
+			err = unread
 		case doubt != "" && string(had) != text:
-			err = os.WriteFile(mark, []byte(text), 0o666)
-		case doubt == "" && isSame && !isMissing(mark):
-			if err = os.Remove(mark); errors.Is(err, fs.ErrNotExist) {
-				err = nil
-			}
+			err = storage.WriteFile(mark, []byte(text))
+		case doubt == "" && isSame && !errors.Is(unread, fs.ErrNotExist):
+			err = storage.Remove(mark)
 		case doubt == "" && !isSame:
 			return nil, nil // Something else has been saved there, and any mark may be about that.
 		default:
@@ -155,45 +158,51 @@ func (e entry) path() string {
 
 func (e entry) markOf(path string) string {
 	if e.isFolder() {
-		return filepath.Join(path, MarkName)
+		return storage.Join(path, MarkName)
 	}
 	return path + "." + MarkName
 }
 
 // find returns where the export is: at its listed place, or else under another name beside that. Failing that, whatever
 // lies at its place may be it, touched. With nothing there it returns "".
-func (e entry) find() (path string, isSame bool) {
-	if path = e.path(); e.File == "" || e.isAt(path) {
-		return path, true
+func (e entry) find() (path string, isSame bool, err error) {
+	if path = e.path(); e.File == "" {
+		return path, true, nil
+	} else if isSame, err = e.isAt(path); isSame || err != nil {
+		return path, isSame, err
 	}
-	beside, _ := os.ReadDir(filepath.Dir(path))
-	for _, each := range beside {
-		if other := filepath.Join(filepath.Dir(path), each.Name()); each.Type()&fs.ModeSymlink == 0 && e.isAt(other) {
-			return other, true
+	if !storage.OnStore(path) { // There a copy has another time.
+		beside, _ := storage.List(storage.Dir(path))
+		for _, each := range beside {
+			other := storage.Join(storage.Dir(path), each.Name())
+			if isSame, _ := e.isAt(other); isSame && each.Type()&fs.ModeSymlink == 0 {
+				return other, true, nil
+			}
 		}
 	}
 	if isMissing(path) {
-		return "", false
+		return "", false, nil
 	}
-	return path, false
+	return path, false, nil
 }
 
-func (e entry) isAt(path string) bool {
+// isAt returns only a store's failure as an error.
+func (e entry) isAt(path string) (bool, error) {
 	if e.isFolder() {
-		path = filepath.Join(path, e.File)
+		path = storage.Join(path, e.File)
 	}
-	info, err := os.Stat(path)
-	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs
+	info, err := storage.Stat(path)
+	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs, storage.Failure(err)
 }
 
 // forget drops the entry and the mark of an export that was deleted. Storage that this machine lacks has no such folder.
 func (e entry) forget(listed string) {
-	if info, err := os.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(filepath.Dir(e.path())) {
-		_, _ = os.Remove(e.Mark), os.Remove(listed)
+	if info, err := storage.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(storage.Dir(e.path())) {
+		_, _ = storage.Remove(e.Mark), storage.Remove(listed)
 	}
 }
 
 func isMissing(path string) bool {
-	_, err := os.Stat(path)
+	_, err := storage.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }

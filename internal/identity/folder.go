@@ -1,21 +1,20 @@
 package identity
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // LabelFile, in a run's folder, says which run the folder belongs to. It is no secret.
@@ -31,17 +30,20 @@ var ErrDamaged = errors.New("is damaged; the job writes it again when it starts"
 const DefaultFolder = "replayaudit"
 
 // AuditFolder returns the audit's own folder, if folder is a framework's output folder that holds one, readable or not.
-// Otherwise it returns folder.
-func AuditFolder(folder string) string {
-	inside := filepath.Join(folder, DefaultFolder)
-	if _, err := os.Stat(filepath.Join(inside, LabelFile)); !errors.Is(err, fs.ErrNotExist) && isFolder(inside) {
-		return inside + "/"
+// Otherwise it returns folder. Only a store's failure is an error.
+func AuditFolder(folder string) (string, error) {
+	inside := storage.Join(folder, DefaultFolder)
+	_, err := storage.Stat(storage.Join(inside, LabelFile))
+	if failure := storage.Failure(err); failure != nil {
+		return "", failure
+	} else if err == nil || !errors.Is(err, fs.ErrNotExist) && isFolder(inside) {
+		return inside + "/", nil
 	}
-	return folder
+	return folder, nil
 }
 
 func isFolder(path string) bool {
-	info, err := os.Stat(path)
+	info, err := storage.Stat(path)
 	return err == nil && info.IsDir()
 }
 
@@ -53,38 +55,34 @@ type Label struct {
 
 // ReadLabel reads the label in a run's folder.
 func ReadLabel(folder string) (Label, error) {
-	// Any host can choose this path, so do not block on a named pipe or read without a limit.
-	file, err := os.OpenFile(filepath.Join(folder, LabelFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
+	name := storage.Join(folder, LabelFile)
+	data, err := storage.ReadRange(name, 0, 8*maxFolderBytes)
+	if err != nil && !errors.Is(err, storage.ErrNoFile) {
 		return Label{}, err
 	}
-	defer file.Close()
 	var label Label
-	if json.NewDecoder(io.LimitReader(file, 8*maxFolderBytes)).Decode(&label) != nil || CheckRun(label.Run) != nil {
-		return Label{}, fmt.Errorf("%s %w", file.Name(), ErrDamaged)
+	if json.NewDecoder(bytes.NewReader(data)).Decode(&label) != nil || CheckRun(label.Run) != nil {
+		return Label{}, fmt.Errorf("%s %w", name, ErrDamaged)
 	}
 	return label, nil
 }
 
 // readTraining returns the newest attempt that began to train in a folder, and when; or 0.
 func readTraining(folder string) (attempt uint32, since time.Time, err error) {
-	file, err := os.OpenFile(filepath.Join(folder, TrainingFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, since, nil
-	} else if err != nil {
-		return 0, since, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
+	name := storage.Join(folder, TrainingFile)
 	var text []byte
-	if err == nil && info.Mode().IsRegular() {
+	file, info, err := storage.Open(name)
+	if err == nil {
+		defer file.Close()
 		text, err = io.ReadAll(io.LimitReader(file, 16))
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, since, nil
+	} else if err != nil && !errors.Is(err, storage.ErrNoFile) {
 		return 0, since, err
 	}
 	if _, err := fmt.Sscan(string(text), &attempt); err != nil {
-		return 0, since, fmt.Errorf("%s %w", file.Name(), ErrDamaged)
+		return 0, since, fmt.Errorf("%s %w", name, ErrDamaged)
 	}
 	return attempt, info.ModTime(), nil
 }
@@ -98,22 +96,27 @@ type FolderState struct {
 	// Attempt is the newest that began to train there, if any, and Since is when.
 	Attempt uint32
 	Since   time.Time
-	// Unread says why those two are not known.
+	// Unread says why those two are not known. After a store's failure, Run may not be either.
 	Unread error
 }
 
 // Look returns the state of a run's folder, as seen from this machine.
 func Look(folder string) FolderState {
-	if !filepath.IsAbs(folder) {
+	if !storage.IsAbs(folder) {
 		return FolderState{}
 	}
-	if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
-		label, _ := ReadLabel(folder)
-		attempt, since, unread := readTraining(folder)
-		return FolderState{Run: label.Run, Attempt: attempt, Since: since, Unread: unread}
+	label, err := ReadLabel(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err = storage.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+			_, err = storage.Stat(storage.Dir(folder))
+			return FolderState{Missing: err == nil, Unread: storage.Failure(err)}
+		}
 	}
-	_, err := os.Stat(filepath.Dir(folder))
-	return FolderState{Missing: err == nil}
+	if failure := storage.Failure(err); failure != nil {
+		return FolderState{Unread: failure}
+	}
+	attempt, since, unread := readTraining(folder)
+	return FolderState{Run: label.Run, Attempt: attempt, Since: since, Unread: unread}
 }
 
 // Choose works out which of several runs with the same name the bare name refers to, using look to examine
@@ -133,7 +136,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 		seen := look(n.Folder)
 		owner := n
 		if i := slices.IndexFunc(namesakes, func(other *api.Namesake) bool { return other.Run == seen.Run }); i >= 0 {
-			seenIn[filepath.Dir(n.Folder)] = true
+			seenIn[storage.Dir(n.Folder)] = true
 			// A job that is upgraded keeps its folder, and its old checkpoints count until it has new ones.
 			if HasID(n.Run) || namesakes[i].Confirmed {
 				owner = namesakes[i]
@@ -151,7 +154,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 	// A missing folder may just be on storage that is not mounted here. It counts as deleted only if a
 	// namesake's folder is visible in the same parent.
 	for _, n := range missing {
-		if seenIn[filepath.Dir(n.Folder)] {
+		if seenIn[storage.Dir(n.Folder)] {
 			replaced = append(replaced, n)
 		} else {
 			meant = append(meant, n)

@@ -32,9 +32,9 @@ func (s *session) certify(at *pb.Point, ancestors ...*pb.Point) pb.Grade {
 	return s.judge.checkpoints.byKey[keyOfReport(r)].Grade
 }
 
-// TestFloods has a dispute in every step. The workers always report `clean`, so the grades are the
+// TestAFloodOfClaimsHidesNoSecondFaultyChip has a dispute in every step. The workers always report `clean`, so the grades are the
 // judge's own.
-func TestFloods(t *testing.T) {
+func TestAFloodOfClaimsHidesNoSecondFaultyChip(t *testing.T) {
 	const steps = 3000
 	for _, flood := range []struct {
 		name, claims string

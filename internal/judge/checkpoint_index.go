@@ -6,6 +6,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/usable"
 )
 
 const (
@@ -109,7 +110,7 @@ func (j *Judge) forgetOldCheckpoints() {
 	}
 	whySuspended, doubtEvenIfClean := j.suspensions(), j.doubtsEvenIfClean()
 	isSound := func(c *Checkpoint) bool {
-		return c.Grade > pb.Grade_tainted && c.Dispute == "" && c.Doubt.Reason == "" && whySuspended(c) == "" && doubtEvenIfClean(c.Certificate) == ""
+		return c.stateBar() == usable.None && whySuspended(c) == "" && doubtEvenIfClean(c.Certificate) == ""
 	}
 	for i, spared := 0, 0; len(ix.all) > maxCheckpoints; {
 		c, newer := ix.all[i], ix.all[i+1:]

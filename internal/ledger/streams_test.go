@@ -87,7 +87,7 @@ func TestRevisionsGrowAcrossAColdStart(t *testing.T) {
 	}
 }
 
-func TestLimits(t *testing.T) {
+func TestTheLedgerKeepsToItsLimits(t *testing.T) {
 	t.Parallel()
 	l, ctx := openReady(t, Config{Dir: t.TempDir(), QuotaBytes: MaxAppendBytes + 1<<20}), t.Context()
 	largest := slices.Repeat([][]byte{make([]byte, MaxAppendBytes/MaxAppendEntries)}, MaxAppendEntries)

@@ -35,11 +35,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // Config describes one host's server.
 type Config struct {
-	// Folder has the host's part of the log. Its last element names the host in notes.
+	// Folder has the host's part of the log. Its last element names the host in notes. The server ends once it is gone.
 	Folder string
 	// Notes is a folder that all hosts see. The server ends once its note there is gone.
 	Notes  string
@@ -50,7 +52,8 @@ type Config struct {
 	Idle time.Duration
 }
 
-const watchPeriod = time.Second
+// A store is asked less often whether the note is still there, since every host asks.
+const watchPeriod, watchPeriodOnStore = time.Second, 30 * time.Second
 
 var validPath = regexp.MustCompile(`^/rank-\d+/(\d+-[0-9a-f]+-\d+\.log)?$`)
 
@@ -87,8 +90,12 @@ func Serve(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(note)
-	for askedAt := time.Now(); time.Since(askedAt) < c.Idle; {
+	defer storage.Remove(note)
+	period := watchPeriod
+	if storage.OnStore(note) {
+		period = watchPeriodOnStore
+	}
+	for askedAt, watchedAt := time.Now(), time.Now(); time.Since(askedAt) < c.Idle; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -96,8 +103,14 @@ func Serve(ctx context.Context, c Config) error {
 			return err
 		case <-time.After(watchPeriod):
 		}
-		if _, err := os.Stat(note); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(c.Folder); errors.Is(err, fs.ErrNotExist) {
 			break
+		}
+		if time.Since(watchedAt) >= period {
+			if _, err := storage.Stat(note); errors.Is(err, fs.ErrNotExist) {
+				break
+			}
+			watchedAt = time.Now()
 		}
 		if files.wasAsked.Swap(false) {
 			askedAt = time.Now()
@@ -108,14 +121,14 @@ func Serve(ctx context.Context, c Config) error {
 
 // leaveNote gives each note a new name, since a replayer's view of the files shows no file that is replaced.
 func (c Config) leaveNote(address string, certificate []byte) (string, error) {
-	host := filepath.Join(c.Notes, filepath.Base(c.Folder))
-	earlier, _ := os.ReadDir(host)
+	host := storage.Join(c.Notes, filepath.Base(c.Folder))
+	earlier, _ := storage.List(host)
 	for _, each := range earlier {
-		_ = os.Remove(filepath.Join(host, each.Name()))
+		_ = storage.Remove(storage.Join(host, each.Name()))
 	}
 	data, err := json.Marshal(map[string]any{"address": address, "certificate": certificate})
-	note := filepath.Join(host, rand.Text()+".json")
-	return note, cmp.Or(err, os.MkdirAll(host, 0o777), os.WriteFile(note, data, 0o644))
+	note := storage.Join(host, rand.Text()+".json")
+	return note, cmp.Or(err, storage.WriteFile(note, data))
 }
 
 func selfSigned() (tls.Certificate, error) {

@@ -7,14 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // HostTest is what came of having a host repeat a run's logged work. It names nobody, and clears no step.
@@ -70,8 +69,7 @@ func TestHost(ctx context.Context, c Config, host string, period time.Duration) 
 		test.Summary = fmt.Sprintf("in %s, %s matched in %d replays of logged steps", period, strings.Join(slices.Sorted(maps.Keys(chips)), ", "), steps)
 	}
 	data, err := json.Marshal(test)
-	path := hostTestPath(c.Folder, host)
-	return test, cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, data, 0o666))
+	return test, cmp.Or(err, storage.WriteFile(hostTestPath(c.Folder, host), data))
 }
 
 // chipsOfAHost returns how many the job uses on a host, or else on the one with the fewest.
@@ -87,16 +85,18 @@ func chipsOfAHost(folder string, drawn *api.ChipInDoubt, host string) int {
 	return cmp.Or(counts[host], fewest)
 }
 
-// LastHostTest returns the newest outcome that any of some runs' folders has for a host, or nil.
-func LastHostTest(folders []string, host string) (last *HostTest) {
+// LastHostTest returns the newest outcome that any of some runs' folders has for a host, or nil. After a store's
+// failure there may be a newer one.
+func LastHostTest(folders []string, host string) (last *HostTest, failure error) {
 	for _, folder := range folders {
 		test := &HostTest{}
-		data, _ := os.ReadFile(hostTestPath(folder, host))
+		data, err := storage.ReadFile(hostTestPath(folder, host))
+		failure = storage.Failure(failure, err)
 		if json.Unmarshal(data, test) == nil && (last == nil || test.Time.After(last.Time)) {
 			last = test
 		}
 	}
-	return last
+	return last, failure
 }
 
 func (t *HostTest) String() string {
@@ -105,7 +105,7 @@ func (t *HostTest) String() string {
 }
 
 func hostTestPath(folder, host string) string {
-	return filepath.Join(folder, "host-tests", fmt.Sprintf("%x.json", sha256.Sum256([]byte(host))))
+	return storage.Join(folder, "host-tests", fmt.Sprintf("%x.json", sha256.Sum256([]byte(host))))
 }
 
 func describeTeam(r *pb.ReplayResult) string {

@@ -6,22 +6,23 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const maxDistrustBytes = 2 << 20
 
 // distrustPath is the one note that a service writes: a run's own, once it has a dispute or a halt.
-func distrustPath(folder string) string { return filepath.Join(folder, "service", "distrust.json") }
+// Such a service is only ever on a file system.
+func distrustPath(folder string) string { return storage.Join(folder, "service", "distrust.json") }
 
 // WriteDistrust replaces that note, if it has changed.
 func WriteDistrust(folder string, all []*judge.Distrust) error {
 	path := distrustPath(folder)
 	data, err := json.Marshal(all)
-	old, unread := readUpTo(maxDistrustBytes, path)
+	old, unread := storage.ReadRange(path, 0, maxDistrustBytes)
 	if err != nil || bytes.Equal(old, data) || len(all) == 0 && errors.Is(unread, fs.ErrNotExist) {
 		return err
 	}
@@ -37,7 +38,7 @@ func WriteDistrust(folder string, all []*judge.Distrust) error {
 }
 
 func distrustIn(folder string) (all []judge.Distrust, err error) {
-	data, err := readUpTo(maxDistrustBytes, distrustPath(folder))
+	data, err := storage.ReadRange(distrustPath(folder), 0, maxDistrustBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err == nil {

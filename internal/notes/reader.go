@@ -3,18 +3,12 @@ package notes
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
-)
 
-// IsAbsent reports whether an error shows that nothing is at a path. Any other error leaves that unknown.
-func IsAbsent(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-}
+	"github.com/replayaudit/replayaudit/internal/storage"
+)
 
 // reader reads within a run's folder, or within none if that is "". What is absent reads as empty. So does what cannot be
 // read, but that also sets err, and then nothing that was read may be relied on.
@@ -34,28 +28,36 @@ func (r *reader) path(names []string) string {
 	}
 	for _, name := range names {
 		if !r.opened[path] {
-			folder, _ := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0) // The read that follows says what is wrong.
-			folder.Close()
+			storage.Refresh(path)
 		}
-		r.opened[path], path = true, filepath.Join(path, name)
+		r.opened[path], path = true, storage.Join(path, name)
 	}
 	return path
 }
 
 func (r *reader) found(err error) bool {
-	if !IsAbsent(err) {
-		r.err = cmp.Or(r.err, err)
+	if !storage.IsAbsent(err) {
+		r.err = cmp.Or(storage.Failure(r.err, err), r.err, err)
 	}
 	return err == nil
 }
 
+// hasGivenUp spares the wait for each further request, once a store has failed.
+func (r *reader) hasGivenUp() bool { return storage.Failure(r.err) != nil }
+
 func (r *reader) exists(path ...string) bool {
-	_, err := os.Stat(r.path(path))
+	if r.hasGivenUp() {
+		return false
+	}
+	_, err := storage.Stat(r.path(path))
 	return r.found(err)
 }
 
 func (r *reader) read(path ...string) []byte {
-	data, err := readUpTo(maxFileBytes, r.path(path))
+	if r.hasGivenUp() {
+		return nil
+	}
+	data, err := storage.ReadRange(r.path(path), 0, maxFileBytes)
 	r.found(err)
 	return data
 }
@@ -73,37 +75,12 @@ func (r *reader) list(path ...string) (names []string) {
 
 // visit calls more with each name in a folder, until that returns false.
 func (r *reader) visit(path []string, more func(name string) bool) {
-	folder, err := os.OpenFile(r.path(path), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if r.hasGivenUp() {
+		return
+	}
+	err := storage.Visit(r.path(path), func(entry fs.DirEntry) bool { return more(entry.Name()) })
 	if errors.Is(err, syscall.ENOTDIR) && r.exists(path...) { // A file is in its place, so no note could be written.
 		r.err = cmp.Or(r.err, err)
 	}
-	if !r.found(err) {
-		return
-	}
-	defer folder.Close()
-	for err == nil {
-		var names []string
-		names, err = folder.Readdirnames(1024)
-		for _, name := range names {
-			if !more(name) {
-				return
-			}
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		r.found(err)
-	}
-}
-
-// readUpTo is safe with a path that a host chose, which may lead to a pipe or a device.
-func readUpTo(limitBytes int64, name string) ([]byte, error) {
-	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
-		return nil, cmp.Or(err, errors.New(name+" is no file"))
-	}
-	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, limitBytes))
+	r.found(err)
 }

@@ -1,14 +1,12 @@
 package notes
 
 import (
-	"cmp"
-	"os"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -22,20 +20,20 @@ const (
 // WriteSupervision leaves a supervisor's note in a run's folder.
 func WriteSupervision(folder string, s *api.Supervision) error {
 	data, err := protojson.Marshal(s)
-	draft := filepath.Join(folder, supervisionFile+".draft")
-	if err = cmp.Or(err, os.WriteFile(draft, data, 0o666)); err != nil {
+	if err != nil {
 		return err
 	}
-	return os.Rename(draft, filepath.Join(folder, supervisionFile))
+	return storage.Replace(storage.Join(folder, supervisionFile), storage.Join(folder, supervisionFile+".draft"), data)
 }
 
 // ReadSupervision returns nil if there is no note that can be read. One that has gone stale says that it has ended.
-func ReadSupervision(folder string) *api.Supervision {
-	data, _ := readUpTo(maxSupervisionBytes, (&reader{folder: folder}).path([]string{supervisionFile}))
+// Only a store's failure is an error.
+func ReadSupervision(folder string) (*api.Supervision, error) {
+	data, err := storage.ReadRange((&reader{folder: folder}).path([]string{supervisionFile}), 0, maxSupervisionBytes)
 	s := &api.Supervision{}
 	if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, s) != nil {
-		return nil
+		return nil, storage.Failure(err)
 	}
 	s.Ended = s.Ended || time.Since(s.Time.AsTime()) > 6*SupervisionPeriod
-	return s
+	return s, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	folders "github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // taken is the file by which a job takes a folder.
@@ -18,10 +19,10 @@ const taken = "taken"
 
 // begin starts a proof, and has its job write these files.
 func begin(t *testing.T, r *Run, step uint32, files ...string) *Folder {
-	f, err := r.Begin(1, step)
+	f, err := r.Begin(t.Context(), 1, step)
 	fixture.Must(t, err)
 	for _, file := range files {
-		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, file), nil, 0o666))
+		fixture.Must(t, storage.WriteFile(storage.Join(f.Path, file), nil))
 	}
 	return f
 }
@@ -69,7 +70,7 @@ func TestADamagedCopyIsNeitherAStartNorOneOfThoseKept(t *testing.T) {
 	prove(t, r, 8).Available = false
 	fixture.Must(t, r.Prune(1))
 	expectFolders(t, r, name{1, 4, 1}, name{1, 8, 1})
-	if starts, _ := os.ReadFile(begin(t, r, 9).Lock.Name()); string(starts) != "attempt-1-step-4-verified\n" {
+	if starts, _ := os.ReadFile(begin(t, r, 9).Lock.Files[0].Name()); string(starts) != "attempt-1-step-4-verified\n" {
 		t.Errorf("a proof may begin at %q", starts)
 	}
 }
@@ -83,7 +84,7 @@ func TestPruningSparesTheCopiesOfOtherTraining(t *testing.T) {
 		r := &Run{Folder: t.TempDir()}
 		prove(t, r, 4)
 		prove(t, r, 8)
-		f, err := r.Begin(2, 9)
+		f, err := r.Begin(t.Context(), 2, 9)
 		fixture.Must(t, errors.Join(err, os.WriteFile(filepath.Join(f.Path, reported), nil, 0o666)))
 		f.End()
 		c := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_clean, Path: f.Path, Available: true, ResumedFrom: from}
@@ -120,7 +121,7 @@ func TestAKilledCommandsDissentLastsUntilItIsAnswered(t *testing.T) {
 	killed := func() {
 		f := begin(t, r, 4, taken)
 		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, dissent), []byte("1-2-1-at-1-3"), 0o666))
-		f.Lock.Close()
+		f.Lock.Unlock()
 	}
 	note := filepath.Join(r.Folder, notes, "1-2-1-at-1-3")
 	killed()
@@ -159,7 +160,7 @@ func TestWhatTheProofOfAKilledCommandRefutedCountsUntilItIsProved(t *testing.T) 
 	killed := begin(t, r, 6, taken, reported)
 	fixture.Must(t, os.WriteFile(filepath.Join(killed.Path, refuted), []byte("1-2\n1-4\n"), 0o666))
 	doubted := func(step uint32) bool {
-		_, found, _ := folders.Read(r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
+		_, found, _ := notesIn(t, r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
 		return found
 	}
 	if !doubted(2) || !doubted(4) {
@@ -186,7 +187,7 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 		old.Grade = c.grade
 		fixture.Must(t, os.WriteFile(filepath.Join(old.Path, c.file), nil, 0o666))
 		fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte{1}, 0o666))
-		f, err := r.Begin(2, 9)
+		f, err := r.Begin(t.Context(), 2, 9)
 		fixture.Must(t, err)
 		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, reported), nil, 0o666))
 		f.End()
@@ -195,7 +196,7 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 		fixture.Must(t, r.Prune(1))
 		expectFolders(t, r, name{2, 9, 1})
 		for _, step := range []uint32{2, 4, 6} {
-			unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
+			unproved, _, _ := notesIn(t, r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
 			if unproved == slices.Contains(c.proved, step) {
 				t.Errorf("%v: step %d is unproved: %v", c, step, unproved)
 			}
@@ -203,10 +204,10 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 	}
 }
 
-func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
+func TestACopyThatIsDeletedByHandProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 	r := &Run{Folder: t.TempDir()}
 	fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte{1}, 0o666))
-	f, err := r.Begin(1, 4)
+	f, err := r.Begin(t.Context(), 1, 4)
 	fixture.Must(t, err)
 	for _, name := range []string{reported, "manifest.json"} {
 		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, name), nil, 0o666))
@@ -215,7 +216,7 @@ func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
 	f.End()
 	fixture.Must(t, os.RemoveAll(f.Path))
 	for step, wanted := range map[uint32]bool{2: false, 4: false, 6: true} {
-		if unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
+		if unproved, _, _ := notesIn(t, r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
 			t.Errorf("step %d is unproved: %v", step, unproved)
 		}
 	}
@@ -261,4 +262,12 @@ func TestALoopsRestartIsProvedFirstEvenIfItsCheckpointWasPruned(t *testing.T) {
 			t.Errorf("with %s pruned, step %d comes first", path, got.Step)
 		}
 	}
+}
+
+func notesIn(t *testing.T, folder, key string) *folders.Folder {
+	f, err := folders.Read(folder, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
 }

@@ -1,14 +1,11 @@
 package proof
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // A job that refuses a proof tells the service nothing. So its reason is kept in the run's folder, and takes the place
@@ -23,16 +20,16 @@ const (
 )
 
 func refusalOf(folder string, attempt, step uint32) string {
-	return filepath.Join(folder, refusals, fmt.Sprintf("%d-%d", attempt, step))
+	return storage.Join(folder, refusals, fmt.Sprintf("%d-%d", attempt, step))
 }
 
 // NoteRefusal keeps the job's reason, if it has left one. If that fails, the proof is only advised again.
 func (f *Folder) NoteRefusal() {
 	note := refusalOf(f.run.Folder, uint32(f.name.attempt), uint32(f.name.step))
 	if reason, _ := f.run.read(f.name, refusal); len(reason) > 0 {
-		_ = cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, reason, 0o666))
+		_ = storage.WriteFile(note, reason)
 	} else if f.run.has(f.name, reported) || f.run.has(f.name, dissent) {
-		_ = os.Remove(note)
+		_ = storage.Remove(note)
 	}
 }
 
@@ -40,11 +37,7 @@ func (f *Folder) NoteRefusal() {
 func readRefusal(ctx context.Context, note string) string {
 	read := make(chan []byte, 1)
 	go func() {
-		var reason []byte
-		if file, err := os.Open(note); err == nil {
-			defer file.Close()
-			reason, _ = io.ReadAll(io.LimitReader(file, maxReasonBytes))
-		}
+		reason, _ := storage.ReadRange(note, 0, maxReasonBytes)
 		read <- reason
 	}()
 	select {

@@ -14,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/usable"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
 // otherwise relies on the findings in the ledger.
 type files struct {
-	storage Storage // nil if this node reads none
+	reach
 	// folderOf returns a checkpoint's path and files.
 	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
@@ -51,7 +52,7 @@ type monitored struct {
 }
 
 func (f *files) init(s *server, r *run) {
-	f.storage, f.problems, f.monitors = s.folders.storage, map[string]string{}, map[string]*monitored{}
+	f.reach, f.problems, f.monitors = s.folders.reach, map[string]string{}, map[string]*monitored{}
 	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
 	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
@@ -104,18 +105,17 @@ func (f *files) monitorOf(c judge.Checkpoint) *monitored {
 
 // checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
 func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
-	if f.storage == nil {
+	if !f.mayRead(ctx, c.Path) {
 		return checkpoint.ErrUnseen
 	}
 	m := f.monitorOf(c)
-	if problem, isRecent := m.get(ctx, func() error { return f.storage.Files(m.monitor) }); isRecent {
+	if problem, isRecent := m.get(ctx, func() error { return f.storage.Files(m.monitor) }); !hasFailed(ctx, problem) && isRecent {
 		return problem
 	}
 	return checkpoint.ErrUnfinished
 }
 
-// reported returns the last finding in the ledger. Without one the checkpoint counts as usable, since a host
-// read its files back for the certificate.
+// reported returns the last finding in the ledger.
 func (f *files) reported(c judge.Checkpoint) error {
 	f.checks.RLock()
 	defer f.checks.RUnlock()
@@ -125,12 +125,13 @@ func (f *files) reported(c judge.Checkpoint) error {
 	return nil
 }
 
-// check returns nil if c is usable, checkpoint.ErrUnfinished, or what is wrong with it.
+func (f *files) findings(ctx context.Context, c judge.Checkpoint) usable.Files {
+	return usable.Files{Here: f.checkLocally(ctx, c), Reported: f.reported(c)}
+}
+
+// check returns nil if c's files are usable, checkpoint.ErrUnfinished, or what is wrong with them.
 func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
-	if err := f.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
-		return err
-	}
-	return f.reported(c)
+	return f.findings(ctx, c).Problem(usable.Terms{})
 }
 
 // inPlace returns c or, if that was moved aside, a usable checkpoint of the same state that still lies where

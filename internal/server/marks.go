@@ -67,6 +67,7 @@ func (s *server) history() string {
 func (s *server) heldOf(r *run) *api.Held {
 	held := &api.Held{History: s.history()}
 	if r != nil {
+		held.MayLack = s.mayLackNewsOf(r)
 		r.entries.RLock()
 		defer r.entries.RUnlock()
 		held.Count, held.Ids, held.Misses = uint32(r.judge.Marks()), slices.Clip(r.markIDs.All), r.judge.Misses()
@@ -93,10 +94,10 @@ func (r *run) newestMark() string {
 
 // heedMarks takes back a status's offers if this node sees that the ledger may have lost a mark.
 func (s *server) heedMarks(ctx context.Context, r *run, status *api.RunStatus) {
-	notes.HeedLosses(status, func(c *api.CheckpointStatus) string {
+	_ = notes.HeedLosses(status, func(c *api.CheckpointStatus) (string, error) { // The view takes note of a failure.
 		if c.GetStep() == 0 {
-			return ""
+			return "", nil
 		}
-		return s.folders.loss(ctx, status.Folder, status.FullName, c.Attempt, func() *api.Held { return s.heldOf(r) })
+		return s.folders.loss(ctx, status.Folder, status.FullName, c.Attempt, func() *api.Held { return s.heldOf(r) }), nil
 	})
 }

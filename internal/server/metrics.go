@@ -73,7 +73,6 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_unresolved_cases", "Cases that nobody could be named for, up to 100.", float64(len(r.Unresolved)))
 		run.set("run_unresolved_cases_ever", "All cases that nobody could be named for at first. It never falls.", float64(r.EverUnresolved))
 		run.set("run_open_cases", "Cases whose evidence is still due, up to 100.", float64(len(r.Open)))
-		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))
 		run.set("run_lost_records", "Evidence that did not fit in its host's spool, or that an agent set aside.", float64(r.Dropped+r.SetAside))
 		run.set("run_disputed_checkpoints", "Checkpoints that are no longer offered, because evidence against them came after their certificates.", float64(r.Disputes))
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
@@ -87,6 +86,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		if status.Stale || r.Stale || s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
 			continue
 		}
+		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))
 		if c := r.Resume; c != nil {
 			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
 			resume.set("resume_step", "The step of the recommended checkpoint, which is the newest clean one.", float64(c.Step))

@@ -9,13 +9,14 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 var errNotAlone = errors.New("another supervisor of this run, or its job, is running on this machine; end that first")
@@ -47,7 +48,7 @@ func (c Config) BeAlone(ctx context.Context) (*os.File, error) {
 func (c Config) lockID() string {
 	run := c.nameAndService()
 	if c.Folder != "" {
-		run = resolved(c.Folder)
+		run = storage.Resolve(c.Folder)
 	}
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(run)))
 }
@@ -85,12 +86,4 @@ func (c Config) claimName() (io.Closer, error) {
 
 func (c Config) nameAndService() string {
 	return fmt.Sprint(c.Run, slices.Sorted(slices.Values(c.Service.Addresses())))
-}
-
-// resolved follows the links in as much of an absolute path as exists.
-func resolved(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
-		return target
-	}
-	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // awaitBacklog waits while the run's folder is over one checkpoint ahead of its grades, and evidence is arriving. A
@@ -89,9 +90,9 @@ func hasTwoSteps(points []client.Point) bool {
 
 // beginsAtItsOwn reports whether Begin is in the run's folder, or in a framework's output folder around that.
 func (c Config) beginsAtItsOwn(now *api.RunStatus) bool {
-	begin, err := filepath.Abs(c.Begin)
-	folder := strings.TrimSuffix(resolved(c.folderOf(now)), "/"+identity.DefaultFolder)
-	return err == nil && c.Begin != "" && strings.HasPrefix(resolved(begin), folder+"/")
+	begin, err := storage.Abs(c.Begin)
+	folder := strings.TrimSuffix(storage.Resolve(c.folderOf(now)), "/"+identity.DefaultFolder)
+	return err == nil && c.Begin != "" && strings.HasPrefix(storage.Resolve(begin), folder+"/")
 }
 
 // beginsAt reports whether Begin is named after the step of a checkpoint.

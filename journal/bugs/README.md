@@ -7,6 +7,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
 - [`check` did not know a host that had trained](check-does-not-know-a-host.md)
 - [`check` passed an accused host that had never called](check-passes-an-accused-host-that-never-called.md)
+- [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
 - [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
 - [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
 - [`doctor` passed a host without its agent](doctor-passes-without-an-agent.md)
@@ -51,6 +52,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
 - [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
 - [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
+- [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
 - [`supervise` restarted a broken job for ever](supervise-restarts-a-broken-job-for-ever.md)
 - [`supervise` retried a chip that only the run's folder convicts](supervise-retries-a-chip-that-only-the-folder-convicts.md)
 - [`supervise` started over among checkpoints](supervise-starts-over-and-destroys-checkpoints.md)
@@ -101,6 +103,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A brief outage hid the proved checkpoint](brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A case from before a repair barred the repaired chip](old-case-bars-a-repaired-chip.md)
+- [A case with several suspects outlasted the repair](a-case-with-several-suspects-outlasts-the-repair.md)
 - [A change of service dropped some marks](a-change-of-service-drops-some-marks.md)
 - [A change of weights before the gradient was counted to the step before](a-change-before-the-gradient-counts-to-the-step-before.md)
 - [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](a-weight-that-state-dict-leaves-out.md)
@@ -249,6 +252,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone DDP replica failed its first sample](a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect cast no doubt on other runs](a-suspect-casts-no-doubt-on-other-runs.md)
 - [A lone suspect's later steps were recommended](kept-suspects-steps-are-recommended.md)
+- [A long cut starved the check of the promises](a-long-cut-starves-the-check-of-the-promises.md)
+- [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
+- [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](loop-new-group-cannot-resume.md)
@@ -433,6 +439,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A thousand restarts put a sound run in doubt](many-restarts-put-a-run-in-doubt.md)
 - [A thread that drew from `random` tainted a healthy Lightning job](a-threads-draw-taints-a-lightning-job.md)
 - [A timer that was due at once crashed the race detector](a-timer-that-is-due-at-once-crashes-the-race-detector.md)
+- [An heir that could not read its parent's store lost a taint](an-heir-without-keys-loses-a-taint.md)
+- [A framework's failed save cost the rescue that followed](a-failed-save-costs-a-frameworks-rescue.md)
+- [A kill between two hosts' reports failed a generated job](a-kill-between-two-reports-fails-a-test.md)
+- [A loop on Accelerate that shuffles could not restart after its first epoch](a-shuffling-loop-on-accelerate-cannot-restart.md)
+- [`zip` drew a batch before the checkpoint was written](zip-draws-before-the-checkpoint.md)
 - [A turn that was left halfway got a checkpoint](a-turn-that-is-left-halfway-is-saved.md)
 - [A verifier could delete the run's files if the spool's folder held them](verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier could not use a spool that only its script names](verifier-cannot-use-the-scripts-spool.md)
@@ -563,6 +574,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](debians-python-taints-sharded-checkpoints.md)
 - [Once a run was moved, nothing that was found there reached the runs that had begun from it](a-moved-origin-is-refuted-unheard.md)
 - [One agent's backlog tainted a sound run](backlog-taints-a-sound-run.md)
+- [One failed read let retention delete the spare checkpoint](one-failed-read-deletes-the-spare-checkpoint.md)
 - [One failed write of a step log ended all proofs](one-failed-write-ends-all-proofs.md)
 - [One fast clock made a repaired chip immune](fast-clock-makes-a-chip-immune.md)
 - [One flipped bit between two nodes damaged the ledger on every disk](damaged-proposal-ruins-every-disk.md)
@@ -611,6 +623,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Some exports of a tainted run had no note, or a stale one](some-exports-have-no-note.md)
 - [Some exports of a tainted run were taken as given](odd-exports-lose-their-taint.md)
 - [Some loads escaped the check of grade and doubts](loads-escape-the-check-of-grade-and-doubts.md)
+- [`status` overstated how far back the log reaches](status-overstates-the-logs-reach.md)
 - [Steps that one host trained alone became `clean`](one-hosts-steps-become-clean.md)
 - [Stock options kept a framework's healthy run from being proved](stock-options-fail-a-frameworks-proof.md)
 - [Sums after the optimizer's step kept their buffers](sums-after-the-step-keep-their-buffers.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A file that is damaged, other than by being cut short, is left as it is.
 
-**Test.** `TestNorIsOneWhoseDamageHidesItsEntries` in cmd/replayaudit/ledger_test.go.
+**Test.** `TestABackupWhoseDamageHidesItsEntriesIsNotReplaced` in cmd/replayaudit/ledger_test.go.
 
 **Cost.** A scheduled backup to a damaged file, or to one that is no backup, fails until it is given a new one.

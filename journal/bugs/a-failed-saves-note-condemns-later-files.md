@@ -6,6 +6,6 @@
 
 **Fix.** A checkpoint that only the note condemns is moved to a folder `replayaudit-unfinished-*` beside it, which nothing prunes. An independent review found that older checkpoints beside it were still overwritten, so the job now looks again, and refuses if it finds one.
 
-**Test.** `test_what_lies_under_the_name_of_a_failed_save_is_not_overwritten` and `test_nor_are_the_older_checkpoints_beside_it` in tests/torch/test_restarts.py.
+**Test.** `test_what_lies_under_the_name_of_a_failed_save_is_not_overwritten` and `test_the_older_checkpoints_beside_a_failed_save_are_not_overwritten` in tests/torch/test_restarts.py.
 
 **Cost.** The files of a failed first save stay on disk.

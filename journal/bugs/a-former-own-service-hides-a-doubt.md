@@ -8,6 +8,6 @@
 
 **Fix.** A start asks both services, and heeds a mark from either. Each start with a shared service leaves `launches/shared-service`, and the notes of such a folder are no longer taken as complete.
 
-**Test.** `test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_one` and `test_a_folder_shows_that_its_run_has_had_a_shared_service` in `tests/exact/test_restarts.py`; `TestAFormerOwnServiceDoesNotSpeakForARunThatHasHadASharedOne` in `cmd/replayaudit`.
+**Test.** `test_a_former_own_service_hides_no_doubt_of_the_shared_one_from_a_new_run` and `test_a_folder_shows_that_its_run_has_had_a_shared_service` in `tests/exact/test_restarts.py`; `TestAFormerOwnServiceDoesNotSpeakForARunThatHasHadASharedOne` in `cmd/replayaudit`.
 
 **Cost.** A start from a one-machine run's checkpoint is refused while the new run's shared service does not answer. Starts by an earlier release have left no such file.

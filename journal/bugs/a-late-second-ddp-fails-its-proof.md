@@ -14,7 +14,7 @@ A step after the first in which a DDP first trains is not run again, and a resta
 **Still open.** DDP tells its later order only in its second step. If the job ends before that, only a rerun of the restart's first step can get it, and that step may leave the model out, or not be repeatable.
 To have DDP rebuild its buckets early would move gradients that lie in them, between the gradient and the update. That was not tried. `test_also_of_one_that_had_trained_just_once` is a strict expected failure.
 
-**Test.** `test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint` and `test_a_sample_of_the_step_in_which_it_joins_stops_no_job` in `tests/torch/test_named_chips.py`, and `test_a_restart_has_the_order_of_each_ddps_buckets` in `tests/torch/test_restarts.py`.
+**Test.** `test_a_run_whose_second_model_joins_just_after_a_proved_checkpoint_can_be_proved` and `test_a_sample_of_the_step_in_which_it_joins_stops_no_job` in `tests/torch/test_named_chips.py`, and `test_a_restart_has_the_order_of_each_ddps_buckets` in `tests/torch/test_restarts.py`.
 
 **Cost.** A new entry in a checkpoint's layout. A run that goes on from an older checkpoint has none, and is treated as before. The step in which a DDP joins has no sample and no repair.
 

@@ -8,8 +8,8 @@ So were `clean` ones that descended from another run's disputed checkpoint.
 **Fix.** A start from another run's checkpoint lists it as its origin, and the ledger has that ahead of any certificate. Before a node answers about a run, it asks the judges of its origins, and of theirs.
 An origin in doubt puts that step in doubt in the new run, until either run proves it. A disputed one disputes all that descends from it.
 
-**Test.** `test_nor_one_that_comes_after_it_has_begun` in `tests/torch/test_restarts.py`, `test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too` in `tests/torch/test_named_chips.py`,
-`test_but_tells_the_service_which_one_it_began_from` in `tests/exact/test_restarts.py`, and the last two in `cmd/replayaudit/launches_test.go`.
+**Test.** `test_a_new_run_gets_a_mark_that_its_origin_got_after_it_had_begun` in `tests/torch/test_restarts.py`, `test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt` in `tests/torch/test_named_chips.py`,
+`test_a_new_run_tells_the_service_which_clean_checkpoint_it_began_from` in `tests/exact/test_restarts.py`, and the last two in `cmd/replayaudit/launches_test.go`.
 
 **Cost.** A new field in a launch, which older nodes ignore. Each answer about such a run, and each refresh of its pins, looks through the other run's checkpoints. A run keeps its first 1,024 origins.
 

@@ -13,7 +13,7 @@ A copy of a run follows the original in the same way. A job now notes a faulty c
 
 To start the other service for each answer would need write access there, and would have a shared node run a ledger that a host chose.
 
-**Test.** `test_even_if_each_has_a_service_of_its_own` and the three after it, in `tests/torch/test_named_chips.py`. `TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt` in `cmd/replayaudit/launches_test.go`.
+**Test.** `test_a_doubt_reaches_an_heir_that_has_a_service_of_its_own` and the three after it, in `tests/torch/test_named_chips.py`. `TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt` in `cmd/replayaudit/launches_test.go`.
 
 **Cost.** Once the first run's folder is moved or deleted, a run that began from an unproved checkpoint of it restarts only with `--accept-doubtful`, or with a link in the old place.
 Any unanswered dissent there puts all earlier steps in doubt for the new run, as the folder does not say whether a second verifier made a lone suspect of it.

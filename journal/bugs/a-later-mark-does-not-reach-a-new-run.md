@@ -7,7 +7,7 @@ were still recommended. So were those of a run whose folder had been moved.
 
 **Fix.** The new run's first start lists the chips of the other run's unproved steps as its own, from that run's folder. So a naming in any run puts it in doubt, and its heirs too.
 
-**Test.** `test_and_those_that_a_run_has_inherited` and `test_but_not_those_that_were_proved_before`, in `tests/torch/test_named_chips.py`.
+**Test.** `test_a_naming_in_another_run_puts_inherited_steps_in_doubt` and `test_a_naming_puts_no_inherited_steps_in_doubt_that_were_proved_before`, in `tests/torch/test_named_chips.py`.
 
 **Cost.** 16 bytes a chip in the folder for each start, and in the ledger for each inherited chip. A later proof in the other run does not end the new run's doubt.
 

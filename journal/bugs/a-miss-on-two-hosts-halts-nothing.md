@@ -12,6 +12,6 @@ We left out two shapes. If another host confirms the trained result and only one
 
 The entry is an ordinary `Halt`, so old ledgers open unchanged, and older nodes apply it. An older leader does not propose it. The job's note then makes `resume` refuse, as for lost evidence.
 
-**Test.** `TestAMissHaltsTheRunEvenIfNobodyCanBeNamed`, and `test_a_miss_that_names_nobody_halts_the_run_too`.
+**Test.** `TestAMissHaltsTheRunEvenIfNobodyCanBeNamed`, and `test_a_miss_that_names_nobody_halts_the_run`.
 
 **Cost.** On two hosts the run is also halted if the replay was the wrong one, or if the job is not deterministic, since nothing tells those apart. An operator must lift that.

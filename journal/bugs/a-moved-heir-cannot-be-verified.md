@@ -8,8 +8,8 @@
 
 **Fix.** If an origin is the run itself, the verifier also looks at the origins of the attempts before that one. `Origin.earlier` would not do, since it is set only if the service may not have heard of that origin.
 
-**Test.** `test_so_can_one_whose_folder_was_moved_since`, with two moves.
+**Test.** `test_the_heir_of_a_clean_copy_can_be_proved_after_its_folder_was_moved`, with two moves.
 
 **Cost.** The first proof after a move repeats the whole run, and needs the other run's copy. If that has been deleted, `verify` still refuses.
 
-**Still open.** A later review copied the folder instead, and got the same refusal, as 0.4.0.dev5 gives. No fix was tried. `test_so_can_a_copy_of_its_folder` is an expected failure.
+**Still open.** A later review copied the folder instead, and got the same refusal, as 0.4.0.dev5 gives. No fix was tried. `test_the_heir_of_a_clean_copy_can_be_proved_in_a_copy_of_its_folder` is an expected failure.

@@ -7,6 +7,6 @@
 **Fix.** Notes that end before the move no longer count for the new run's checkpoints. None is lost: a job that loads one of the former run's checkpoints holds it against those notes and that run's proofs, and refuses it or taints all that follows. That now holds for one from a backup too.
 A dissent's note always counts, as it may come later, and a proof deletes it. So do all notes of a folder that was moved back.
 
-**Test.** `test_nor_if_the_run_was_moved_after_the_proof` and the two after it, in `tests/torch/test_named_chips.py`.
+**Test.** `test_proved_steps_stay_out_of_doubt_if_the_run_is_moved_after_the_proof` and the two after it, in `tests/torch/test_named_chips.py`.
 
 **Cost.** None.

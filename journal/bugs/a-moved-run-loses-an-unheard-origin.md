@@ -8,7 +8,7 @@
 
 **Fix.** If the service lists no checkpoint of the attempt that a moved run loads, the origin brings the former run's own along, unless a proof lies between them. The service follows both.
 
-**Test.** `test_and_the_heir_was_then_moved` in `tests/torch/test_named_chips.py`.
+**Test.** `test_a_doubt_reaches_a_moved_heir_whose_first_starts_evidence_was_lost` in `tests/torch/test_named_chips.py`.
 
 **Cost.** An origin has a new field, `earlier`, which older nodes ignore.
 

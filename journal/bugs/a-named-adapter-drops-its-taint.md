@@ -8,6 +8,6 @@
 
 **Fix.** A folder directly inside a checkpoint stands for that checkpoint. A `manifest.json` there that cannot be read counts as a damaged one only beside `trainer_state.json`, since other tools use that name too.
 
-**Test.** `test_also_an_adapter_with_a_name_of_its_own` in `tests/frameworks/test_peft.py`.
+**Test.** `test_an_adapter_with_a_name_of_its_own_brings_the_taint_of_a_damaged_manifest` in `tests/frameworks/test_peft.py`.
 
 **Cost.** None.

@@ -17,4 +17,4 @@ A third showed that a run which was always on one host must send none, as the se
 
 **A later fix.** Several ignored starts in a row counted as one, so a chip that was repaired between two of them cast a false doubt. An independent tester of runs that begin from other runs found that.
 The earlier launch now lists each start with its own chips and time, in a new field, `starts`. Older nodes ignore it, and doubt as before.
-`test_ignored_starts_on_one_host_each_keep_their_own_time` in `tests/exact/test_restarts.py` and `TestSoDoesEachOfSeveralEarlierStarts` in `cmd/replayaudit` show it.
+`test_ignored_starts_on_one_host_each_keep_their_own_time` in `tests/exact/test_restarts.py` and `TestEachOfSeveralEarlierStartsAnswersForItsOwnChipsAndTime` in `cmd/replayaudit` show it.

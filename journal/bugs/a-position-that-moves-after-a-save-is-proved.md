@@ -10,7 +10,7 @@
 
 Two simpler rules were rejected by reasoning. To pass over every copy with draws after it would send each proof of a job that saves by epochs back to step 0. To trust only the verifier's own draws fails with persistent workers, whose seed a resumed verifier draws once more than the run did.
 
-**Test.** `test_nor_for_a_position_that_moves_after_the_save`, and for a healthy script `test_a_proof_begins_at_a_copy_after_which_only_one_rank_draws`. A GPU's offset is counted too, but that has not run on a GPU.
+**Test.** `test_a_clean_copy_does_not_vouch_for_a_position_that_moves_after_the_save`, and for a healthy script `test_a_proof_begins_at_a_copy_after_which_only_one_rank_draws`. A GPU's offset is counted too, but that has not run on a GPU.
 
 **Cost.** None if all ranks draw alike. Otherwise a verifier also runs what follows its target's save, such as an evaluation, as it does for every save that it passes. A script that fails or ends there is not proved. A proof is longer if such a copy is of an earlier release, or was made before the run's next step began.
 

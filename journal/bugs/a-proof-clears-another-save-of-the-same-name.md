@@ -7,6 +7,6 @@ A first one that a verifier had refuted would have been given back in the same w
 
 **Fix.** It also matches which save of that step it was. The manifest had that number already, and now reports and certificates do.
 
-**Test.** `test_its_proof_does_not_clear_the_first_though_they_have_one_name` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_the_proof_of_a_steps_second_checkpoint_does_not_clear_the_first_though_they_have_one_name` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** A new field, `earlier_saves`. The other save keeps its mark, as one with another name does, and so does a second save by an older release. The `clean` copy of that step is offered in their place.

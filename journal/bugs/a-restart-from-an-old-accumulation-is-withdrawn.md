@@ -10,6 +10,6 @@
 
 The same review then found a loop that gives the bare model, without reruns. The old checkpoint lacks that DDP's buckets, so the verifier now does without them too, unless the restart found them recorded in its folder. A first version dropped every DDP's, and failed the first test: the old release did keep those that it was given.
 
-**Test.** `test_a_restart_from_an_old_releases_accumulation_is_proved`, `test_so_is_one_from_this_releases_accumulation` and `test_so_is_one_from_an_old_checkpoint_of_a_bare_model`.
+**Test.** `test_a_restart_from_an_old_releases_accumulation_is_proved`, `test_a_restart_from_this_releases_accumulation_is_proved` and `test_a_restart_from_an_old_checkpoint_of_a_bare_model_is_proved`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A step log names the loaders whose workers its job had started before the loop. The guess is left for older logs. To look at the verifier's own loaders instead would fail for a callback that evaluates only at step 0.
 
-**Test.** `test_so_does_one_whose_callback_evaluates_first`.
+**Test.** `test_a_pruned_restart_whose_callback_evaluates_first_is_proved_with_persistent_workers`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 A node does not list its hooks, but the handle of a new one leads to the table of all that are in Python. DDP's own is in C++, and still runs.
 To load `extra` again after the pass was tried first, and passed the test. But it could load a data loader in the middle of an epoch.
 
-**Test.** `test_a_restart_has_the_jobs_generators_and_modes`, `test_and_the_state_of_a_hook_on_a_weights_accumulator` and `test_also_if_it_runs_after_the_accumulator` in `tests/torch/test_restarts.py`.
+**Test.** `test_a_restart_has_the_jobs_generators_and_modes`, `test_a_restart_has_the_state_of_a_hook_on_a_weights_accumulator` and `test_a_restart_has_the_state_of_a_hook_that_runs_after_the_accumulator` in `tests/torch/test_restarts.py`.
 
 **Cost.** After a restart, each accumulator keeps two empty tables of hooks.

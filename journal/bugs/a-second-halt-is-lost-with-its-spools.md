@@ -12,6 +12,6 @@ At first a job noted only each attempt's first miss. A review then lost one that
 
 We did not let the job add one to the count. The judge joins a second miss to a halt that stands, an agent may note the new count first, and a later dispute would make up the number.
 
-**Test.** `TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt`, `test_a_halt_after_a_dispute_outlasts_its_spools` and `test_a_miss_after_a_lift_is_noted_too`.
+**Test.** `TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt`, `test_a_halt_after_a_dispute_outlasts_its_spools` and `test_a_miss_after_a_lift_is_noted`.
 
 **Cost.** Two new fields in answers. Older nodes and commands go by the count, as before. A lost miss among the steps of another halt counted as answered once that one was lifted. [Silence is no longer a pass](../silence-is-not-a-pass.md), and the range is no longer compared.

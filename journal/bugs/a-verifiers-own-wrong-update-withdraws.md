@@ -6,7 +6,7 @@
 
 **Fix.** It refuses if, in the very step that differs, its update fails a check, its replicas differ, a sum is wrong, or its state has changed at rest. An update cannot be run again, so those checks stand in for a rerun. Two limits keep this from hiding a fault of the run. A wrong sum or update explains no value that a rank had computed before it. And once a check has failed in a step that matched, the checks explain nothing more.
 
-**Test.** `test_a_verifier_whose_own_update_is_wrong_withdraws_nothing`, `test_but_its_error_excuses_no_wrong_gradient_of_that_step` and `test_nothing_on_the_verifiers_side_is_held_against_a_sound_run`.
+**Test.** `test_a_verifier_whose_own_update_is_wrong_withdraws_nothing`, `test_a_verifiers_wrong_update_excuses_no_wrong_gradient_of_that_step` and `test_nothing_on_the_verifiers_side_is_held_against_a_sound_run`.
 
 **Cost.** None.
 

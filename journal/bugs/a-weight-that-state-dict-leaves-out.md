@@ -10,6 +10,6 @@
 
 Buffers that `state_dict` leaves out taint nothing, as before. A restart without them is not refused, and goes on with the script's values as an unaudited one does.
 
-**Test.** `test_or_if_the_module_itself_leaves_it_out` in `tests/frameworks/test_lightning.py`, and for healthy jobs the one after it.
+**Test.** `test_a_module_that_leaves_out_a_changed_buffer_taints` in `tests/frameworks/test_lightning.py`, and for healthy jobs the one after it.
 
 **Cost.** In each save rank 0 fingerprints the untrained weights that `state_dict` lacks. A changed one that the script saves in another form, or computes again as it loads, now taints too: keep it in `state_dict`.

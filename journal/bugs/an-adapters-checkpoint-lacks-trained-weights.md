@@ -12,7 +12,7 @@ A first fix went by names alone. It missed P-tuning, of which PEFT saves only th
 
 The second still certified P-tuning with sharded saves, as a reading of the code showed. That happens only if the prompt's encoder is sharded by itself: otherwise PEFT crashes in the first save, also without the audit. The network behind a prompt or a projected prefix is now never taken as saved. A plain prompt is saved whole, so it is still certified, though PEFT's loader fails on it under FSDP2, with or without the audit.
 
-**Test.** `test_a_trained_weight_of_the_base_must_be_saved`, `test_so_must_the_network_behind_a_prompt` and `test_a_trained_weight_must_be_saved_under_fsdp_too` in `tests/frameworks/test_peft.py`. The jobs of `test_an_adapter_and_its_base_each_bring_their_taint` had this bug, and now train only their adapters.
+**Test.** `test_a_trained_weight_of_the_base_must_be_saved`, `test_so_must_the_network_behind_a_prompt` and `test_a_trained_weight_must_be_saved_under_fsdp` in `tests/frameworks/test_peft.py`. The jobs of `test_an_adapter_and_its_base_each_bring_their_taint` had this bug, and now train only their adapters.
 
 **Cost.** The trainable weights are fingerprinted at the start, and once more in each save. A weight that the script saves in a file of its own taints too, since nothing reads that back.
 

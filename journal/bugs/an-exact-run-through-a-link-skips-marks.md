@@ -8,6 +8,6 @@
 
 **Fix.** Both follow links, up to the checkpoint's place in its run's folder. To follow them all was the first fix, and another tester showed that it lost the marks of a checkpoint that was moved to another disk, with a link in its place. The second stopped at the first link in any run's folder, and a third tester hid the marks with one in the new run's. The last such place counts, also if the checkpoint was moved to a subfolder, which a fourth tester found the third fix to miss.
 
-**Test.** `test_nor_through_a_link_to_it` and `test_a_link_in_another_runs_folder_is_followed` in tests/exact/test_restarts.py.
+**Test.** `test_a_withdrawn_checkpoint_is_refused_through_a_link_to_it` and `test_a_link_in_another_runs_folder_is_followed` in tests/exact/test_restarts.py.
 
 **Cost.** None.

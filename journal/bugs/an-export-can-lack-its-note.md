@@ -6,7 +6,7 @@
 
 **Fix.** `save_pretrained` notes any model that has the shapes of the job's weights. It first writes a note that fits no weights, so an heir of an unfinished save is refused.
 
-**Test.** `test_so_does_a_copy_of_that_model` and `test_a_model_whose_job_died_as_it_saved_is_refused`.
+**Test.** `test_a_copy_of_a_final_model_brings_its_runs_taint` and `test_a_model_whose_job_died_as_it_saved_is_refused`.
 
 **Cost.** An untrained model of the same shapes, such as a teacher, gets the note too.
 

@@ -10,7 +10,7 @@
 
 **Still open** for a restart with no note, if its step was saved both before and after the score, and the proof begins at the save that the run did not load. The run is then withdrawn, as it was before there were notes. Refusing every proof that lacks the score at such a restart was tried: it is what caused this bug, which hits the far more common run with one save.
 
-**Test.** `test_a_proof_begins_before_a_plateaus_score_if_the_run_was_restarted_there[False]` in `tests/frameworks/test_lightning.py`. `test_a_proof_from_the_other_save_of_that_step_withdraws_nothing[late-early-False]` is expected to fail.
+**Test.** `test_a_proof_begins_before_a_plateaus_score_if_the_run_was_restarted_there[False]` in `tests/frameworks/test_lightning.py`. `test_a_proof_from_the_other_save_of_a_plateaus_step_withdraws_nothing[late-early-False]` is expected to fail.
 
 **Cost.** An empty file for each Lightning restart.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The auditor notes the open doubt as soon as the sample differs. That note goes once the case has written its own, which may be narrower, as in the judge.
 
-**Test.** `test_even_before_the_service_has_heard_of_it` in `tests/exact/test_named_chips.py`.
+**Test.** `test_a_failed_sample_withdraws_before_the_service_has_heard_of_it` in `tests/exact/test_named_chips.py`.
 
 **Cost.** One small file for each such sample, while its case is open.

@@ -7,7 +7,7 @@ A verifier's dissent was left only in the first run's folder. Or the second run'
 
 **Fix.** The service reads [an origin's folder](a-later-doubt-does-not-reach-another-service.md) even if it knows that run, and holds the notes against that run's proofs. Every start lists the last origin that led to it, from the folder's `origins/`.
 
-**Test.** `test_or_if_only_the_first_runs_folder_has_the_doubt` and `test_or_if_the_evidence_of_the_heirs_first_start_was_lost`, in `tests/torch/test_named_chips.py`.
+**Test.** `test_a_doubt_that_only_the_first_runs_folder_has_reaches_the_heir` and `test_a_doubt_reaches_an_heir_whose_first_starts_evidence_was_lost`, in `tests/torch/test_named_chips.py`.
 
 **Cost.** Each answer about a run with an unproved origin lists a few folders, and waits up to three seconds if their storage hangs.
 

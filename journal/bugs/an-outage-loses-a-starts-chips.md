@@ -7,6 +7,6 @@ its first checkpoint and went on from memory, the service never learnt of that c
 
 **Fix.** A report replaces only one with the same list, or with none.
 
-**Test.** `test_but_not_the_last_of_an_earlier_launch` in `tests/library/test_storage.py`.
+**Test.** `test_a_progress_report_does_not_replace_the_last_of_an_earlier_launch` in `tests/library/test_storage.py`.
 
 **Cost.** One more record in the spool for each start.

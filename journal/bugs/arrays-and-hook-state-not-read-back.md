@@ -12,7 +12,7 @@ A second fix covers what the first had passed over:
 - Long doubles and arrays of the other byte order. A pickle may change their bytes, so their numbers are compared. That also mends a proof, which withdrew a healthy run that had saved such an array.
 - Sets, and objects of the classes that a script has allowed. A pickle may change those too, so the writer first saves and loads them in memory, and expects that result. Only the writer compares it, since another process may load an object differently. Two hosts still hash the file.
 
-**Test.** `test_so_does_what_a_hook_adds`, `test_an_odd_value_that_is_written_wrongly_taints` and `test_a_proof_takes_such_arrays_for_what_they_are` in `tests/frameworks/test_lightning.py`, and `test_a_script_may_save_its_own_ds_config` in `tests/frameworks/test_deepspeed.py`.
+**Test.** `test_a_value_that_a_hook_adds_taints_if_it_is_written_wrongly`, `test_an_odd_value_that_is_written_wrongly_taints` and `test_a_run_that_saves_unusual_arrays_and_objects_is_proved` in `tests/frameworks/test_lightning.py`, and `test_a_script_may_save_its_own_ds_config` in `tests/frameworks/test_deepspeed.py`.
 
 **Cost.** More to fingerprint in a save, and such objects are pickled and loaded twice more.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The launcher sets each where its package is installed. To set them always would make `verify` refuse every older run, since it compares those variables. To leave them out of that comparison would let other kernels withdraw a sound run.
 
-**Test.** `test_it_asks_attention_libraries_to_repeat_themselves` in `tests/torch/test_gpu_traits.py`. It shows only the variables: no GPU has run this.
+**Test.** `test_the_launcher_asks_attention_libraries_to_repeat_themselves` in `tests/torch/test_gpu_traits.py`. It shows only the variables: no GPU has run this.
 
 **Cost.** Their deterministic kernels are slower, by an amount that we have not measured.

@@ -8,7 +8,7 @@
 
 A copy may be saved before its step is scored, and Lightning does not score it again. The first fix took that score as given. Now a verifier runs on to the end of its step, and leaves its scores with the copy before that is certified. If the next proof finds another, it refuses and does not dissent, since the first verifier may have erred, and no new try could show that.
 
-If a callback keeps only the best, all ranks keep the same checkpoint. So the verifier also notes each rank's score, and misses none that beats the kept one on every rank (`test_though_one_that_all_ranks_would_keep_should_be`, and the test after it).
+If a callback keeps only the best, all ranks keep the same checkpoint. So the verifier also notes each rank's score, and misses none that beats the kept one on every rank (`test_a_proof_fails_on_the_lack_of_a_score_that_all_ranks_would_keep`, and the test after it).
 
 **Open.** A score that a chip has made too bad to be kept leaves no wrong value, only a gap, and healthy jobs leave the same gap. Lightning keeps a score only if it is better on every rank, and saves only rank 0's. If it keeps several, each rank drops its own worst, so a score may beat one of rank 0's on all ranks and still be rightly turned down. A callback that goes by steps or time takes an old score, which a restart does not have. And a restart may empty a ranking. So gaps are looked for only in shared or sole best scores of whole validations since the last restart. No weight depends on any of these.
 

@@ -6,6 +6,6 @@
 
 **Fix.** It skips only the worst one, which is the one that Lightning writes.
 
-**Test.** `test_an_infinite_best_score_is_compared_too` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_an_infinite_best_score_is_compared` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** None.

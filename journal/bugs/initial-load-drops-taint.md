@@ -4,7 +4,7 @@
 
 **Cause.** Only what went through `resume_point` was looked at. `from_pretrained`, Lightning's `load_from_checkpoint` and a Megatron `load` before the optimizer passed it by as well.
 
-**Fix.** A whole `initial_load_path` is what the script asks for, and a framework that resumes without the audit is refused. Every PyTorch job at step 0 goes through `checkpoint/weights.py`: it takes the grade of each audited checkpoint that its weights came from, is refused one that is marked or changed, and hears of later doubts.
+**Fix.** A whole `initial_load_path` is what the script asks for, and a framework that resumes without the audit is refused. Every PyTorch job at step 0 goes through `provenance/weights.py`: it takes the grade of each audited checkpoint that its weights came from, is refused one that is marked or changed, and hears of later doubts.
 
 An independent tester found that this missed ZeRO 3 and `subfolder=`, and took a checkpoint's config for its weights. The adapters now follow `from_pretrained` itself, and DeepSpeed's names its model's sources.
 

@@ -10,6 +10,6 @@ The job also notes it in the run's folder, in case the case is late. Only the ju
 
 A first fix waited for that host's own report of a checkpoint. An independent review found that it missed a host that was cut off, and one that became a suspect only after its reports were in.
 
-**Test.** `tests/torch/test_named_chips.py::test_nor_one_that_a_lone_suspect_has_trained_since`, and the judge's transcripts `kept-suspect.txt` and `kept-suspect-found-late.txt`.
+**Test.** `tests/torch/test_named_chips.py::test_no_step_that_a_lone_suspect_has_trained_since_its_error_is_recommended`, and the judge's transcripts `kept-suspect.txt` and `kept-suspect-found-late.txt`.
 
 **Cost.** After one alarm, every restart of a job on one host needs `verify` or `--accept-doubtful`.

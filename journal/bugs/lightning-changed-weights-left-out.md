@@ -6,6 +6,6 @@
 
 **Fix.** A frozen weight or a buffer may be missing only if loading the checkpoint did not change it, and its fingerprint is still what it was as training began. A verifier has the same rule.
 
-**Test.** `test_but_none_that_has_changed`, `test_a_frozen_weight_that_changed_before_a_restart_must_be_saved` and `test_a_hook_may_leave_frozen_buffers_out` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_a_hook_that_leaves_out_a_changed_buffer_taints`, `test_a_frozen_weight_that_changed_before_a_restart_must_be_saved` and `test_a_hook_may_leave_frozen_buffers_out` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** One more pass over the weights at a start, and three at a restart. Whether the script makes the same weights again shows only at a restart, which is refused if it does not.

@@ -6,6 +6,6 @@
 
 **Fix.** Frozen weights that the hooks leave out are not expected, by the job or by a verifier. `ModelPruning` is refused at the start, since its checkpoints lack the masks that a restart needs.
 
-**Test.** `test_a_hook_may_leave_frozen_weights_out` and `test_pruning_is_refused` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_a_hook_may_leave_frozen_weights_out` and `test_model_pruning_is_refused` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** A pruning job cannot be audited. A verifier compares the saved frozen weights on rank 0 alone.

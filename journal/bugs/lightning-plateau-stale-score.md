@@ -6,7 +6,7 @@
 
 **Fix.** The mean is computed from the epoch's totals, as Lightning is about to. An unknown score is saved as None. A restart then warns, and a proof from there is refused.
 
-**Test.** `test_with_this_epochs_training_score_though_a_validation_saves` and `test_no_proof_begins_before_that_score_is_known` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_a_plateau_schedule_is_proved_with_this_epochs_training_score_though_a_validation_saves` and `test_no_proof_begins_before_a_plateaus_score_is_known` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** Up to two small sums over ranks in such a save.
 

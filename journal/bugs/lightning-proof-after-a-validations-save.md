@@ -6,6 +6,6 @@
 
 **Fix.** What that iterator draws is undone. Where a shift remains, as with a loader that draws a seed for its first batch, a differing first step is refused only if it differs in every rank's own work. If the steps match and only the random state differs at the end, the proof is refused too.
 
-**Test.** `test_a_proof_goes_on_from_a_save_as_the_validation_ends` and `test_a_fault_after_a_shifted_generator_is_refused_until_the_proof_begins_earlier` in `tests/frameworks/test_lightning.py`. The first replaces a case of `test_nor_does_it_in_other_such_jobs` that expected a refusal.
+**Test.** `test_a_proof_goes_on_from_a_save_as_the_validation_ends` and `test_a_fault_after_a_shifted_generator_is_refused_until_the_proof_begins_earlier` in `tests/frameworks/test_lightning.py`. The first replaces a case of `test_no_kind_of_job_loses_a_checkpoint_to_a_proof_that_cannot_go_on_within_an_epoch` that expected a refusal.
 
 **Cost.** A shift that changes the first step of only some ranks is a dissent. A run that an older version restarted from such a save is refused at that restart.

@@ -15,4 +15,4 @@ Before the first gradient it also adds weights that had joined an older group, a
 
 **A further optimizer** beside the audited one lost its state in a restart. It is now refused as it steps the model's weights with state from an earlier step, unless `extra` saves that.
 `extra` counts as saving it if it asks for the optimizer's `state_dict`, or has the values of any of its tensors. One without state, or that is made anew in each step, is left alone, and `verify` refuses none.
-The tests are `test_or_a_further_optimizer_for_it_is_refused` and `test_but_not_one_that_a_restart_gets_right`. The cost: a script that saves such an optimizer in a file of its own is refused too, and so is an older run that has one. Those can begin a new run from their weights.
+The tests are `test_an_optimizer_for_a_second_phase_that_the_audit_was_not_given_is_refused` and `test_a_further_optimizer_that_a_restart_gets_right_is_not_refused`. The cost: a script that saves such an optimizer in a file of its own is refused too, and so is an older run that has one. Those can begin a new run from their weights.

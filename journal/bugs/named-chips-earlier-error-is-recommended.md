@@ -10,7 +10,7 @@ is named or the lone suspect, in any attempt since the chip joined, and not step
 (`REPLAYAUDIT_ACCEPT_DOUBTFUL=1`). That option takes a withdrawn checkpoint only if no other comes after step 0, and never a tainted one.
 The job also notes the doubt in the run's folder. Commands send such notes with their question, so the rule holds before the case has reached the service.
 
-**Test.** In `tests/torch/test_named_chips.py`, `test_no_unproved_step_of_a_named_chip_is_recommended` and `test_nor_one_of_a_lone_suspect`. In
+**Test.** In `tests/torch/test_named_chips.py`, `test_no_unproved_step_of_a_named_chip_is_recommended` and `test_no_unproved_step_of_a_lone_suspect_is_recommended`. In
 `cmd/replayaudit/doubts_test.go`, `TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder` and the two tests after it.
 
 **Cost.** A `screened` or `sampled` job no longer restarts by itself after a naming, unless a `clean` checkpoint exists, or one from before the chip joined.

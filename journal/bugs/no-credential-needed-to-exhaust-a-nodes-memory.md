@@ -10,6 +10,6 @@
 
 **By way of HTTP/2.** An independent review then grew a node by 1 GiB with 823 KiB: 60 connections kept 250 streams each open, by never taking an answer, and each stream had
 64 KiB of compressed headers. So under TLS a node speaks HTTP/2 only to a caller that offers nothing else, and has a certificate. The peer port took 1 MiB of headers, and now takes 64 KiB.
-`TestHTTP2TakesACertificate` and `TestAStrangersHeadersAreShortOnThePeerPortToo` show both.
+`TestHTTP2TakesACertificate` and `TestAStrangersHeadersAreKeptShortOnThePeerPort` show both.
 
 **Cost.** A gRPC client cannot use a token. A stranger can still have the node keep one request's headers for each connection, for 10 s.

@@ -9,6 +9,6 @@ it also stays until a certificate from after the move has come.
 The newest copy always stays: a prompt certificate could otherwise leave a single checkpoint on the disk.
 
 **Test.** `tests/torch/test_keeping.py::test_one_name_keeps_the_checkpoint_before_the_last_passed_sample`, and
-`test_report_only_keeps_it_too_and_waits_for_no_certificate`
+`test_report_only_keeps_the_checkpoint_before_the_last_passed_sample_without_a_certificate`
 
 **Cost.** Usually one more checkpoint on disk; while the service is away, all. The moved checkpoint's path has changed.

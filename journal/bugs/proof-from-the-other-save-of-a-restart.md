@@ -8,6 +8,6 @@
 
 **Fix.** A restart that lacks the score leaves a note in the run's folder, in `inexact-starts/`. A proof goes on only if it and the run both lack the score, or neither does. Otherwise it is refused, and withdraws nothing.
 
-**Test.** `test_a_proof_from_the_other_save_of_that_step_withdraws_nothing` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_a_proof_from_the_other_save_of_a_plateaus_step_withdraws_nothing` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** An empty file for each such restart. For one that left no note, see [a later bug](an-older-lightning-restart-cannot-be-proved.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One empty file for each pruned copy, which counts towards the bound on a folder's notes as its copy did. A copy whose note could not be written leaves the doubt as before.
 
-**A later fix.** A copy that was deleted by hand also left the doubt. `verify` now writes the note as soon as the copy is certified (`TestSoDoesOneThatIsDeletedByHand`). Copies from before that, or from a `verify` that was killed first, get theirs only when they are pruned.
+**A later fix.** A copy that was deleted by hand also left the doubt. `verify` now writes the note as soon as the copy is certified (`TestACopyThatIsDeletedByHandProvesToOtherRunsWhatItDidBefore`). Copies from before that, or from a `verify` that was killed first, get theirs only when they are pruned.

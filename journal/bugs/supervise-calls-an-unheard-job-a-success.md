@@ -12,5 +12,5 @@ it did the same for a later start of a run that the service knew.
 **Cost.** A sound job whose evidence is all later than `--settle` ends with exit code 1.
 
 **Found in review.** One early report was enough, so a job whose hosts were cut off halfway was a success, whatever happened to it afterwards. Now the service must also have
-heard of the last checkpoint that the run's folder shows, and `supervise` waits up to `--grace` for that. `TestNorOneWhoseLastCheckpointTheServiceHasNotHeardOf` shows it.
+heard of the last checkpoint that the run's folder shows, and `supervise` waits up to `--grace` for that. `TestAJobWhoseLastCheckpointTheServiceHasNotHeardOfIsNoSuccess` shows it.
 This needs a supervisor that sees the folder, and says nothing of the steps after the last checkpoint.

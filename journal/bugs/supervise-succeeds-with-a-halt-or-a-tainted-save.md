@@ -8,6 +8,6 @@
 
 **Fix.** Both make it exit with 1 and say why. A spoilt save does not if the same step has a usable one.
 
-**Test.** `TestAJobOfAHaltedRunIsNoSuccess` and `TestNorIsOneWhoseLastSaveIsTainted` in `cmd/replayaudit`.
+**Test.** `TestAJobOfAHaltedRunIsNoSuccess` and `TestAJobWhoseLastSaveIsTaintedIsNoSuccess` in `cmd/replayaudit`.
 
 **Cost.** One more call when a job ends. An exact job on one host earns no certificate, and so never ends with 0.

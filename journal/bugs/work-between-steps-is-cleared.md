@@ -44,4 +44,4 @@ It also found that a wrong norm from `clip_grad_norm_` could reach a rate, so re
 
 ## What is still not seen
 
-Work before the audit starts or on another thread, a kernel that bypasses the dispatcher, and the first run of a compiled graph up to its first product. If a framework reads the value, only the files of the script that are on the stack are searched, for `metrics`, `logs` and three more names.
+Work that is not followed [now keeps the doubt](unfollowed-work-is-cleared.md). If a framework reads the value, only the files of the script that are on the stack are searched, for `metrics`, `logs` and three more names.

@@ -8,6 +8,6 @@
 
 **Fix.** A tensor that is all one value proves nothing. If there are only such tensors, and the checkpoint has their like, the next step decides.
 
-**Test.** `test_even_if_its_state_begins_as_zeros` in `tests/torch/test_restarts.py`.
+**Test.** `test_an_optimizer_that_the_audit_was_not_given_is_refused_though_its_state_begins_as_zeros` in `tests/torch/test_restarts.py`.
 
 **Cost.** Each step fingerprints the state once more, until that is decided.

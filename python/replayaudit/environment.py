@@ -9,8 +9,8 @@ from replayaudit.paths import stray_among
 _PREFIX = "REPLAYAUDIT_"
 #: The variables that people set for a job, without the prefix.
 VARIABLES = (
-    *("ACCEPT", "ACCEPT_DOUBTFUL", "ANY_VERSION", "CHECK_DATA", "COMPILE_FOREIGN", "CREDENTIAL"),
-    "DETERMINISTIC",
+    *("ACCEPT", "ACCEPT_DOUBTFUL", "ACCEPT_LEFT_TURN", "ANY_VERSION", "CHECK_DATA"),
+    *("COMPILE_FOREIGN", "CREDENTIAL", "DETERMINISTIC"),
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
     *("BUDGET", "REPLAY_LOG", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER", "REPLAY_LOG_SPACE"),

@@ -1,4 +1,4 @@
-"""A second fault injector, which flips bits in a running worker from outside. See docs/drills.md.
+"""A second fault injector, which flips bits in a running worker from outside.
 
 It shares no code with the stand-in's injector and knows nothing about the self-check: it finds its
 targets by reading the worker's heap, and judges the audit by public commands and checkpoint files.

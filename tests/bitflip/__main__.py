@@ -1,4 +1,4 @@
-"""Flips bits in running workers from outside, and checks the promises. See docs/drills.md.
+"""Flips bits in running workers from outside, and checks the promises. See scenarios/README.md.
 
 A flip counts if the checkpoint before it was right and was called clean. Exits with 1 if a promise
 broke, and keeps that batch's files. The seed fixes the jobs; the moments are the machine's.

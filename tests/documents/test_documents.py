@@ -10,7 +10,11 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 BINARY = Path(sys.executable).with_name("replayaudit")
-MANUALS = [ROOT / "README.md", *sorted(ROOT.glob("[de]*/**/*.md"))]  # docs, deploy and examples
+MANUALS = [ROOT / "README.md"] + [
+    page
+    for folder in ("docs", "deploy", "examples", "proto", "scenarios")
+    for page in sorted((ROOT / folder).rglob("*.md"))
+]
 JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 
 
@@ -34,12 +38,20 @@ def help_of(*words):
     return subprocess.run([BINARY, *words, "--help"], capture_output=True, text=True).stdout
 
 
-@each_of([*MANUALS, *JOURNAL, *sorted(ROOT.glob("tests/**/*.md"))])
+@each_of(sorted({*MANUALS, *JOURNAL, *ROOT.glob("*.md"), *ROOT.glob("tests/**/*.md")}))
 def test_links_lead_somewhere(page):
     for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / path if path else page
         assert target.exists(), path
         assert not anchor or anchor in anchors(target), f"{path}#{anchor}"
+
+
+@pytest.mark.parametrize(
+    ("pages", "limit"), [("README.md", 1200), ("docs/**/*.md", 20_000), ("CHANGELOG.md", 3000)]
+)
+def test_the_documents_keep_to_their_word_limits(pages, limit):
+    """Words are counted as `wc -w` does. CONTRIBUTING.md says what belongs elsewhere."""
+    assert 0 < sum(len(page.read_text().split()) for page in ROOT.glob(pages)) <= limit
 
 
 def test_the_journal_lists_every_entry():
@@ -99,3 +111,9 @@ def test_a_second_spool_is_shipped_as_one_that_other_hosts_can_write_to():
     pages = "".join(page.read_text() for page in MANUALS)
     commands = re.findall(r"replayaudit agent [^`\n]*/spools/[^`\n]*", pages)
     assert commands and all("--shared" in command.split() for command in commands)
+
+
+def test_each_alert_has_a_section_in_the_runbook():
+    alerts = re.findall(r"- alert: (\w+)", (ROOT / "deploy/prometheus/alerts.yml").read_text())
+    headings = " ".join(re.findall(r"^## (.*)", (ROOT / "docs/runbook.md").read_text(), re.M))
+    assert alerts and set(alerts) - set(headings.split()) == set()

@@ -152,7 +152,7 @@ def test_a_failed_sample_withdraws_though_its_inquest_is_cut_short(sampled, resc
     assert sampled.ask("resume")["step"] == 4
 
 
-def test_even_before_the_service_has_heard_of_it(sampled):
+def test_a_failed_sample_withdraws_before_the_service_has_heard_of_it(sampled):
     assert sampled.train(lasting(8), steps=8)[0] == {FINISHED}
     sampled.catch_up()
     resume = sampled.ask("resume")["path"]
@@ -169,7 +169,7 @@ def test_a_repair_does_not_mend_what_came_before_the_sample(sampled):
     assert "4 withdrawn" in sampled.service.command("status", "r").stdout  # 8, 10, 12 and 16
 
 
-def test_a_mere_suspect_of_a_sample_has_its_checkpoints_withdrawn_too(sampled):
+def test_a_mere_suspect_of_a_sample_has_its_checkpoints_withdrawn(sampled):
     assert sampled.train(lasting(8), hosts=HOSTS[:2])[0] == {STOPPED}
     sampled.catch_up()
     assert sampled.service.named("r") == [] and sampled.ask("resume")["step"] == 4

@@ -134,7 +134,7 @@ def test_a_link_in_another_runs_folder_is_followed(tmp_path, archived):
 
 
 @pytest.mark.parametrize("archived", [False, True])
-def test_nor_through_a_link_to_it(tmp_path, archived):
+def test_a_withdrawn_checkpoint_is_refused_through_a_link_to_it(tmp_path, archived):
     Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
     RunFolder(old / "r").note_withdrawn(Point(attempt=1, step=1), 1)
     (tmp_path / "r").mkdir()
@@ -147,7 +147,9 @@ def test_nor_through_a_link_to_it(tmp_path, archived):
 
 
 @pytest.mark.parametrize("note", ["dissents/1-2-1-at-1-3", "refuted/1-4"])
-def test_nor_from_one_whose_dissent_only_another_service_has_heard(tmp_path, service, note):
+def test_a_new_run_is_refused_a_checkpoint_whose_dissent_only_another_service_has_heard(
+    tmp_path, service, note
+):
     Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
     start, own = old / "r" / "attempt-1-step-4", RunFolder(tmp_path / "new")
     assert not marks.taints(start, own, service.address)
@@ -156,7 +158,7 @@ def test_nor_from_one_whose_dissent_only_another_service_has_heard(tmp_path, ser
         marks.taints(start, own, service.address)
 
 
-def test_nor_does_its_own_run_go_on_from_it_under_another_service(tmp_path):
+def test_a_run_does_not_go_on_from_its_refuted_checkpoint_under_another_service(tmp_path):
     Run(tmp_path, steps=4, workers_per_host=1, audit="replay")
     start, folder = tmp_path / "r" / "attempt-1-step-4", RunFolder(tmp_path / "r")
     for name in "refuted/1-4", "service/spools":
@@ -166,9 +168,7 @@ def test_nor_does_its_own_run_go_on_from_it_under_another_service(tmp_path):
         marks.taints(start, folder, "shared:7300")
 
 
-def test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_one(
-    tmp_path, service
-):
+def test_a_former_own_service_hides_no_doubt_of_the_shared_one_from_a_new_run(tmp_path, service):
     old = Run(tmp_path / "old", steps=4, audit="replay", fleet="f")
     (tmp_path / "old/r/service/spools").mkdir(parents=True)
     service.catch_up(old.spools)
@@ -244,7 +244,7 @@ def test_status_follows_a_restart_from_earlier_training_without_its_folder(tmp_p
         test_status_follows_a_restart_from_earlier_training(tmp_path, service)
 
 
-def test_but_tells_the_service_which_one_it_began_from(tmp_path):
+def test_a_new_run_tells_the_service_which_clean_checkpoint_it_began_from(tmp_path):
     """Even a `clean` one may be disputed later."""
     Run(old := tmp_path / "old", steps=4, workers_per_host=1)
     (new := tmp_path / "new" / "r").mkdir(parents=True)
@@ -452,7 +452,9 @@ def test_a_shared_service_is_told_of_the_starts_that_had_the_runs_own(tmp_path, 
     assert told and (told.first_attempt, told.chips) == (attempt, b"c" * 16) and told.began_s
 
 
-def test_and_of_those_of_another_run_that_a_job_begins_from(tmp_path, service):
+def test_a_shared_service_is_told_of_the_earlier_starts_of_the_run_that_a_job_begins_from(
+    tmp_path, service
+):
     """Their time decides whether a chip that was repaired since had worked on the checkpoint."""
     Run(old := tmp_path / "old", steps=4, audit="replay")
     start, own = old / "r" / "attempt-1-step-4", RunFolder(tmp_path / "new")

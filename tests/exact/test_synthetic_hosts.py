@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from replayaudit.evidence_pb2 import Chip, Grade, Launch, Report
 from replayaudit.group import roster
 from replayaudit.group.rendezvous import CHIPS_PER_PART, _chip_ids, _part
-from replayaudit.reporting import _launch_for
+from replayaudit.group.reporting import _launch_for
 from tests.exact.runs import Run
 
 LINES = Path(__file__).parents[2] / "internal/drill/synthetic/testdata/library.txt"
@@ -45,8 +45,8 @@ def test_synthetic_hosts_list_the_same_chips_as_the_library():
 
 
 def test_a_host_of_a_large_job_hashes_only_the_chips_that_it_lists(monkeypatch):
-    world, hashed, plain = world_of(1024, 8, 5), [], roster._id
-    monkeypatch.setattr(roster, "_id", lambda name: hashed.append(name) or plain(name))
+    world, hashed, plain = world_of(1024, 8, 5), [], roster.name_hash
+    monkeypatch.setattr(roster, "name_hash", lambda name: hashed.append(name) or plain(name))
     listed = len(_part(world, _chip_ids(world))) // 16
     assert CHIPS_PER_PART < listed <= CHIPS_PER_PART + 8 and len(hashed) == 2 * listed
 

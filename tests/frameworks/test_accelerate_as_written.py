@@ -5,12 +5,14 @@ import os
 import subprocess
 import sys
 
+import pytest
 from safetensors.torch import load_file
 from transformers import LlamaForCausalLM
 
 from tests.frameworks.test_accelerate import SCRIPT, errors
 from tests.support.framework_jobs import Job, edited, fault
 
+slow = pytest.mark.slow
 FAULTY = """
 import os, sys
 from pathlib import Path
@@ -39,7 +41,7 @@ def test_a_wrong_last_update_fails_a_script_that_never_calls_end_training(tmp_pa
     wrong = fault(5, "h0", output="any", buffer="sqrt", bits=[22], on_recompute="identical")
     done = run_to_its_exit(tmp_path, service, edits, wrong)
     assert "STRUCK" in done.stdout
-    assert done.returncode and "differs from its replicas" in done.stderr, done.stderr
+    assert done.returncode and "Faulty chip: h0/cpu0" in done.stderr, done.stderr
 
 
 def test_a_script_that_evaluates_in_training_mode_and_just_exits_is_delivered(tmp_path, service):
@@ -67,6 +69,47 @@ def test_a_restarted_loop_with_dropout_and_a_plain_loader_is_proved(tmp_path, se
     last = str(out / "checkpoints/checkpoint_6")
     assert errors(job.train(out, REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}")) == {""}
     assert job.grades["checkpoint_6"] == "clean"
+
+
+SHUFFLES = """
+import os, sys, torch
+from pathlib import Path
+from accelerate import Accelerator
+torch.manual_seed(0)
+out, drops = Path(sys.argv[1]), os.environ["WAY"] == "drops"
+accelerator, model = Accelerator(cpu=True, project_dir=out), torch.nn.Linear(8, 8)
+rows = torch.randn(6 * accelerator.num_processes, 8)
+loader = torch.utils.data.DataLoader(rows, 2, shuffle=True)
+optimizer = torch.optim.SGD(model.parameters(), 0.1)
+model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
+if done := max((int(each.name[5:]) for each in out.glob("step-*") if not each.suffix), default=0):
+    accelerator.load_state(out / f"step-{done}")
+step = 0 if drops else done
+for epoch in range(step // 3, 4):
+    for batch in accelerator.skip_first_batches(loader, step % 3) if step % 3 else loader:
+        if (step := step + 1) > done:
+            accelerator.backward(model(batch).square().mean())
+            optimizer.step(), optimizer.zero_grad()
+            accelerator.save_state(out / f"step-{step}")
+        if step == int(os.environ["STOP"]):
+            sys.exit(accelerator.end_training())
+"""
+
+
+@pytest.mark.parametrize(
+    ("ranks", "way"),
+    [(2, "skips"), pytest.param(1, "skips", marks=slow), pytest.param(2, "drops", marks=slow)],
+)
+def test_a_loop_that_shuffles_is_restarted_in_later_epochs_with_the_same_bits(
+    tmp_path, service, ranks, way
+):
+    (script := tmp_path / "train.py").write_text(SHUFFLES)
+    for name, stops in ("whole", [11]), ("broken", [4, 6, 11]):
+        for stop in stops:
+            job = Job(tmp_path, service, script, ranks=ranks)
+            assert errors(job.train(tmp_path / name, WAY=way, STOP=str(stop))) == {""}
+    whole, broken = (tmp_path / each / "step-11/model.safetensors" for each in ("whole", "broken"))
+    assert whole.read_bytes() == broken.read_bytes()
 
 
 OWN_AUDIT = """

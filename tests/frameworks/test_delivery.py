@@ -41,7 +41,7 @@ def test_a_trainers_shards_load_with_from_pretrained(tmp_path, service):
     assert json.loads((out / "config.json").read_text())["architectures"] == ["LlamaForCausalLM"]
 
 
-def test_so_do_those_of_an_adapter(tmp_path, service):
+def test_an_adapters_shards_load_with_from_pretrained(tmp_path, service):
     from peft import AutoPeftModelForCausalLM, get_peft_model_state_dict
     from transformers import LlamaConfig, LlamaForCausalLM
 

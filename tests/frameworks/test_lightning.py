@@ -247,7 +247,9 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
     assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
 
 
-def test_its_proof_does_not_clear_the_first_though_they_have_one_name(tmp_path, service):
+def test_the_proof_of_a_steps_second_checkpoint_does_not_clear_the_first_though_they_have_one_name(
+    tmp_path, service
+):
     saves = """max_epochs=2, callbacks=[
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/a", "x", every_n_train_steps=3),
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/b", "x"),
@@ -315,7 +317,9 @@ WITHIN_AN_EPOCH = {
 
 
 @pytest.mark.parametrize("case", WITHIN_AN_EPOCH)
-def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
+def test_no_kind_of_job_loses_a_checkpoint_to_a_proof_that_cannot_go_on_within_an_epoch(
+    tmp_path, service, case
+):
     when, step, edits = WITHIN_AN_EPOCH[case]
     saves = f"""max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{{step}}", save_top_k=-1, {when}
@@ -331,7 +335,9 @@ def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
 
 
 @pytest.mark.parametrize("case", WITHIN_AN_EPOCH)
-def test_with_default_settings_such_a_job_is_proved_and_never_withdrawn(tmp_path, service, case):
+def test_with_default_settings_a_job_that_saves_within_an_epoch_is_proved_and_never_withdrawn(
+    tmp_path, service, case
+):
     verify = after_a_first_proof(tmp_path, service, *WITHIN_AN_EPOCH[case])
 
     def withdraws_nothing(_target):
@@ -363,7 +369,7 @@ def test_a_proof_within_an_epoch_withdraws_nothing_if_a_later_step_draws(tmp_pat
     assert error.startswith("SetupError") and "was saved within an epoch" in error
 
 
-def test_but_a_fault_in_the_first_step_after_such_a_copy_still_withdraws(tmp_path, service):
+def test_a_fault_in_the_first_step_after_a_copy_from_within_an_epoch_withdraws(tmp_path, service):
     saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
     ),"""
@@ -422,7 +428,7 @@ def test_a_proof_compares_the_scores_of_the_best_checkpoints(tmp_path, service):
     assert "its ModelCheckpoint scores" in verify("beststep=9", ERRS="9")
 
 
-def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
+def test_a_proof_compares_the_score_of_the_step_that_it_begins_at(tmp_path, service):
     verify = scored_run(tmp_path, service, ERRS="3")
     assert verify("anystep=3") == ""
     assert "a score from before the proof's start" in verify("beststep=6")
@@ -430,20 +436,20 @@ def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
     assert "its ModelCheckpoint scores" in verify("beststep=6")
 
 
-def test_and_misses_no_best_score_that_the_run_got_too_bad_to_keep(tmp_path, service):
+def test_a_proof_misses_no_best_score_that_the_run_got_too_bad_to_keep(tmp_path, service):
     verify = scored_run(tmp_path, service, KEEPS="1", ERRS="6", BY="5")
     assert "its ModelCheckpoint scores" in verify("anystep=9")
 
 
-def test_but_a_score_that_only_one_rank_would_keep_need_not_be_there(tmp_path, service):
+def test_a_proof_accepts_the_lack_of_a_score_that_only_one_rank_would_keep(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="1")("anystep=9") == ""
 
 
-def test_though_one_that_all_ranks_would_keep_should_be(tmp_path, service):
+def test_a_proof_fails_on_the_lack_of_a_score_that_all_ranks_would_keep(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="0.001", ERRS="6", BY="5")("anystep=9")
 
 
-def test_and_is_in_a_healthy_run(tmp_path, service):
+def test_a_healthy_run_whose_ranks_have_slightly_different_scores_is_proved(tmp_path, service):
     verify = scored_run(tmp_path, service, KEEPS="1", OWN="0.001")
     assert verify("anystep=6") == verify("anystep=9") == ""
 
@@ -510,7 +516,7 @@ def test_a_checkpoint_without_recorded_scores_is_proved_unless_its_ranking_has_a
     assert error in ending.error if error else not ending.error
 
 
-def test_an_infinite_best_score_is_compared_too(tmp_path, service):
+def test_an_infinite_best_score_is_compared(tmp_path, service):
     verify = scored_run(tmp_path, service, KEEPS="1", ERRS="3", BY="-inf")
     assert "its ModelCheckpoint scores" in verify("anystep=6")
 
@@ -658,7 +664,7 @@ torch.save = spoil
 
 
 @pytest.mark.parametrize("spoiled", ["tensor", "array", "number", "bytes", "nothing"])
-def test_so_does_what_a_hook_adds(tmp_path, service, spoiled):
+def test_a_value_that_a_hook_adds_taints_if_it_is_written_wrongly(tmp_path, service, spoiled):
     hook = """    def on_save_checkpoint(self, saved):
         saved |= {"tensor": torch.ones(2), "array": numpy.ones((3, 2))[::2].T, "bytes": b"1"}
         saved |= {"number": numpy.float32(1), "swapped": numpy.ones(2, ">f4"), "nothing": 0}
@@ -788,7 +794,7 @@ def test_a_run_with_an_object_as_a_key_is_proved(tmp_path, service):
     assert [*job.grades.values()] == ["clean"]
 
 
-def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
+def test_a_run_that_saves_unusual_arrays_and_objects_is_proved(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=2)
     job.env |= {"SPOILED": "", "KEPT": "swapped long longs hyper_parameters set object"}
     job.env["KEPT"] += " sparse quantized"
@@ -849,7 +855,7 @@ def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
     assert offered.endswith("step-6-verified/step=6.ckpt")
 
 
-def test_or_from_one_just_before_the_validation(tmp_path, service):
+def test_a_proof_goes_on_from_a_save_just_before_the_validation(tmp_path, service):
     assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, VALIDATES)() == ""
 
 
@@ -891,7 +897,9 @@ PLATEAU = VALIDATES | {
 }
 
 
-def test_with_this_epochs_training_score_though_a_validation_saves(tmp_path, service):
+def test_a_plateau_schedule_is_proved_with_this_epochs_training_score_though_a_validation_saves(
+    tmp_path, service
+):
     logs = 'self.log("v", loss, on_step=False, on_epoch=True, sync_dist=True)\n        return loss'
     edits = PLATEAU | {"return loss": logs}
     verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, edits)
@@ -907,7 +915,7 @@ LATE_SCORE = PLATEAU | {
 }
 
 
-def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
+def test_no_proof_begins_before_a_plateaus_score_is_known(tmp_path, service):
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, LATE_SCORE)
     assert "before ReduceLROnPlateau's score" in verify()
 
@@ -948,7 +956,7 @@ def as_an_older_version(output):
         ("late", "early", False),
     ],
 )
-def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
+def test_a_proof_from_the_other_save_of_a_plateaus_step_withdraws_nothing(
     tmp_path, service, resumed, proved, left_a_note
 ):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=3, callbacks=[
@@ -1040,7 +1048,7 @@ def test_a_hook_may_leave_frozen_buffers_out(tmp_path, service):
     prove_last(job, tmp_path / "out", 2)
 
 
-def test_but_none_that_has_changed(tmp_path, service):
+def test_a_hook_that_leaves_out_a_changed_buffer_taints(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
     job.train(tmp_path / "out", 1, CHANGED="1")
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
@@ -1066,7 +1074,7 @@ CHANGES = {
 
 
 @pytest.mark.parametrize("how", CHANGES)
-def test_or_if_the_module_itself_leaves_it_out(tmp_path, service, how):
+def test_a_module_that_leaves_out_a_changed_buffer_taints(tmp_path, service, how):
     job = hiding(tmp_path, service, **CHANGES[how])
     assert job.train(tmp_path / "out", 1, CHANGED="1")[0].error == ""
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
@@ -1112,7 +1120,7 @@ def test_a_frozen_weight_that_changed_before_a_restart_must_be_saved(tmp_path, s
     assert job.grades == {"epoch=0-step=1.ckpt": "screened", "epoch=1-step=2.ckpt": "tainted"}
 
 
-def test_pruning_is_refused(tmp_path, service):
+def test_model_pruning_is_refused(tmp_path, service):
     pruning = 'callbacks=lightning.pytorch.callbacks.ModelPruning("l1_unstructured", amount=0.1)'
     script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_steps=1, {pruning}"})
     assert "ModelPruning" in Job(tmp_path, service, script, ranks=1).train(tmp_path)[0].error

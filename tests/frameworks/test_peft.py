@@ -128,7 +128,9 @@ def test_an_adapter_and_its_base_each_bring_their_taint(tmp_path, service, scrip
 
 
 @pytest.mark.parametrize(("beside", "grade"), [("trainer_state", "tainted"), ("other", "screened")])
-def test_also_an_adapter_with_a_name_of_its_own(tmp_path, service, script, beside, grade):
+def test_an_adapter_with_a_name_of_its_own_brings_the_taint_of_a_damaged_manifest(
+    tmp_path, service, script, beside, grade
+):
     """Only in a checkpoint does a manifest that cannot be read count as a damaged one."""
     (tmp_path / "adapter").mkdir()
     for name in "manifest", beside:
@@ -217,9 +219,7 @@ def test_a_healthy_job_resumes_and_is_proved(tmp_path, service, script, model):
     ],
     ids=["left out", "saved by Accelerate", "saved by PEFT"],
 )
-def test_a_trained_weight_must_be_saved_under_fsdp_too(
-    tmp_path, service, script, model, saves, grade
-):
+def test_a_trained_weight_must_be_saved_under_fsdp(tmp_path, service, script, model, saves, grade):
     sharding = partial(use_fsdp, {"state_dict_type": f"{saves}_STATE_DICT"})
     job = Job(tmp_path, service, script, sharding, ranks=2)
     assert job.train(tmp_path / "out", 1, model)[0].error == ""

@@ -60,7 +60,7 @@ class Run:
         except (AssertionError, EOFError, ConnectionError) as crash:
             error = f"crashed: {str(crash)[-1500:]}"
             if (spools := self._job.root / "spools").exists():
-                self._job.service.catch_up(spools)
+                self._job.service.catch_up(spools, killed=True)
         said = [each.read_text(errors="replace") for each in sorted(logs.iterdir())]
         error = "killed" if "\nKILLED\n" in said[-1] else error
         return Launch(error, _by_step("STEP", said), _by_step("DRAWS", said))

@@ -195,6 +195,26 @@ def test_a_purge_of_old_files_leaves_a_run_its_notes(folder: RunFolder) -> None:
     assert folder.identify("run")[0] == name and folder.has_begun() and folder.is_withdrawn((1, 3))
 
 
+def test_a_running_job_puts_back_its_identity_after_a_purge(folder: RunFolder) -> None:
+    name, key = folder.identify("run")[0], folder.key()
+    folder.new_attempt("")
+    for each in [each for each in folder.path.rglob("*") if each.is_file()]:
+        each.unlink()
+    folder.upkeep.refresh()
+    again = RunFolder(folder.path)
+    assert (again.full_name(), again.identify("run")[0], again.key()) == (name, name, key)
+    assert (folder.path / "secret").stat().st_mode & 0o777 == 0o600
+
+
+def test_a_running_job_gives_its_identity_to_no_new_folder_in_its_place(folder: RunFolder) -> None:
+    folder.identify("run")
+    folder.new_attempt("")
+    folder.path.rename(folder.path.with_name(folder.path.name + "-moved"))
+    folder.path.mkdir()
+    folder.upkeep.refresh()
+    assert not (folder.path / "secret").exists() and not folder.full_name()
+
+
 def test_each_checkpoint_refreshes_the_notes_and_says_that_it_was_reported(tmp_path: Path) -> None:
     first = Run(tmp_path, workers_per_host=1, steps=4)
     os.utime(tmp_path / "r" / "secret", (1, 1))

@@ -78,7 +78,7 @@ def test_a_newer_progress_report_replaces_the_last(tmp_path):
     assert [e.report.lineage.step for e in records(tmp_path)] == [4]
 
 
-def test_but_not_the_last_of_an_earlier_launch(tmp_path):
+def test_a_progress_report_does_not_replace_the_last_of_an_earlier_launch(tmp_path):
     """It may be the only record of a chip that was lost before any checkpoint."""
     mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
     for step, first in enumerate([1, 1, 2, 2]):

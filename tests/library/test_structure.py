@@ -36,6 +36,31 @@ def test_no_import_goes_in_a_circle_or_from_the_product_to_the_stand_in():
     assert [m for m in product if any("standin" in each for each in needs(m))] == []
 
 
+LAYERS = {
+    "replayaudit": """evidence_pb2 replayer_pb2 job digest storage paths environment settings record
+        embedded doctor group replay manager exact torch launch standin""",
+    "replayaudit.torch": """internals imports uploads group variables clocks kernels state preflight
+        capture screen settings replay history checkpoint restart provenance verify preamble
+        delivery lookback stopping announcing leaving step step_audit audit framework adapters
+        estimate""",
+}
+
+
+def test_each_package_imports_only_from_those_beneath_it():
+    for top, layers in LAYERS.items():
+        height = {part: number for number, part in enumerate(layers.split())}
+        inside = (module for module in FILES if module.startswith(f"{top}."))
+        part = {module: module.removeprefix(f"{top}.").split(".")[0] for module in inside}
+        assert {*part.values()} == height.keys()
+        upward = [
+            (module, needed)
+            for module in part
+            for needed in needs(module) & part.keys()
+            if height[part[needed]] > height[part[module]]
+        ]
+        assert upward == []
+
+
 def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     """An adapter uses its framework's private names, and the estimate imitates a device."""
     attributes = [n for nodes in NODES.values() for n in nodes if isinstance(n, ast.Attribute)]

@@ -24,7 +24,7 @@ import psutil
 
 from tests.promises import checker
 from tests.promises.cluster import Cluster, background, until
-from tests.promises.jobs import SERIALS, kill
+from tests.promises.jobs import SERIALS, TorchJob, kill
 from tests.promises.stories import ONCE, STORIES
 
 PR_SET_CHILD_SUBREAPER, CLONE_NEWNS = 36, 0x20000
@@ -58,6 +58,7 @@ def play(home, stories, seed, minutes):
     if ctypes.CDLL(None).unshare(CLONE_NEWNS):  # so that the small disks go when the check does
         sys.exit("This needs a mount namespace: use `make check-promises`, or be root.")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    TorchJob.readers = multiprocessing.get_context("fork").Pool(1)
     cluster = Cluster(home, home / "record.jsonl", 3 if seed % 2 else 5)
     threading.excepthook = lambda _: cluster.record("void", why=traceback.format_exc())
     deadline, repeated = time.time() + 60 * minutes - 90, [s for s in stories if s not in ONCE]

@@ -5,7 +5,6 @@ import hashlib
 import io
 import json
 import math
-import os
 import subprocess
 import sys
 import threading
@@ -71,7 +70,7 @@ class Job:
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         if "host" in self.fault:
             self.record("armed", host=self.fault["host"])
-        env, self.heard = os.environ | variables, time.time()
+        env, self.heard = self.cluster.environment | variables, time.time()
         process = psutil.Popen(list(map(str, command)), cwd=self.home, env=env, **pipes)
         process.reader = background(self._listen, process.stdout)
         return process
@@ -101,6 +100,10 @@ class Job:
                 elif line.get("kind") == "disk fault":
                     self.disk_faults += 1
                     self.record("disk fault", does=line["does"], path=line["path"])
+                elif line.get("kind") == "reached":
+                    self.expect(
+                        150, f"what {line['host']} opens on other hosts", line["path"], None
+                    )
                 elif line.get("kind") == "replayer failed":
                     self.failed_replayers.add(line["host"])
                 elif line.get("kind") == "launched":
@@ -184,7 +187,8 @@ class Job:
             args = *args, "--accept-doubtful"
         command, sent = [BIN, *map(str, args), "--json", *service], time.time()
         try:
-            done = subprocess.run(command, capture_output=True, timeout=120)
+            env = self.cluster.environment
+            done = subprocess.run(command, capture_output=True, timeout=120, env=env)
             code, printed, said = done.returncode, done.stdout, done.stderr.decode()
         except subprocess.TimeoutExpired:
             code, printed, said = "hung", "", ""
@@ -220,10 +224,17 @@ class Job:
 
     def files(self, checkpoint):
         path, state = checkpoint["path"], None
-        with contextlib.suppress(OSError, torch_job.dcp.CheckpointException), LOCKS["files"]:
-            state = self.digest(Path(path))
+        with contextlib.suppress(OSError), LOCKS["files"]:
+            state = self.digest(self.fetch(path))
         facts = {"step": checkpoint.get("step", 0), "attempt": checkpoint.get("attempt")}
         return {"path": path, "grade": checkpoint["grade"], "state": state, **facts}
+
+    def fetch(self, path):
+        """A folder of this machine with that checkpoint's files."""
+        return Path(path)
+
+    def is_there(self, path):
+        return Path(path).exists()
 
     def inspect(self, checkpoints):
         """Reads each certified checkpoint as it is first seen, before retention deletes it."""
@@ -235,7 +246,8 @@ class Job:
 
     def drain(self):
         """Starts the agents that are missing, and waits until the spools are empty."""
-        spools, second = self.home / "spools", self.folder / "spools"
+        spools = self.home / "spools"
+        second = self.folder / "spools" if isinstance(self.folder, Path) else spools
         for spool in {record.parents[1] for record in spools.glob("*/outbox/*.ev")}:
             self.spawn(BIN, "agent", "--spool", spool)
         until(lambda: not any(any(x.glob("*/outbox/*.ev")) for x in (spools, second)), 120)
@@ -316,6 +328,9 @@ class ExactJob(Job):
 
 
 class TorchJob(Job):
+    #: A pool of processes. Among the clients' threads, reading one checkpoint takes many seconds.
+    readers = None
+
     def script(self):
         audit = {"run": self.name, "folder": str(self.folder), "checkpoint_every": 4}
         audit |= {"checkpoint_keep": 2, "deadline_s": 90, **self.options}
@@ -339,7 +354,8 @@ class TorchJob(Job):
         lines = [json.loads(line) for line in lines if line.startswith('{"kind": "reference"')]
         return {line["step"]: line["state"] for line in lines}
 
-    digest = staticmethod(torch_job.digest_of_files)
+    def digest(self, path):
+        return self.readers.apply(digest_if_whole, [path])
 
     def verify(self, hosts=(), command=(), flags=()):
         """Returns the exit code of `verify`, on new hosts unless they are given."""
@@ -389,6 +405,11 @@ class TrainerJob(TorchJob):
 
     def digest(self, path):
         return hashlib.sha256((path / "model.safetensors").read_bytes()).hexdigest()
+
+
+def digest_if_whole(path):
+    with contextlib.suppress(torch_job.dcp.CheckpointException):
+        return torch_job.digest_of_files(path)
 
 
 def kill(processes):

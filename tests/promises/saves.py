@@ -26,7 +26,7 @@ def certified_steps(job):
     job.drain()
     listed = job.command("checkpoints", job.folder)[1].get("checkpoints", ())
     certified = [each for each in listed if each.get("grade") in ("screened", "clean")]
-    for each in (each for each in certified if Path(each["path"]).exists()):
+    for each in (each for each in certified if job.is_there(each["path"])):
         step, state = each.get("step", 0), job.files(each)["state"]
         job.expect(137, f"the certified files of step {step}", state, job.states[step])
     steps = sorted({each.get("step", 0) for each in certified})

@@ -29,6 +29,11 @@ def pytest_addoption(parser):
 def pytest_collection_modifyitems(config, items):
     if not hasattr(config, "workerinput"):
         return
+    # A test that is not listed may be new. If its file has long ones, it must not come last either.
+    longest_in = {
+        test.partition("::")[0]: SECONDS[test] for test in sorted(SECONDS, key=SECONDS.get)
+    }
+    items.sort(key=lambda item: -longest_in.get(item.nodeid.partition("::")[0], 0))
     items.sort(key=lambda item: -SECONDS.get(item.nodeid, 0))
     # Each process is dealt two neighbours at first, and those should not both be long.
     for worker in range(min(config.workerinput["workercount"], len(items) // 2)):

@@ -10,7 +10,7 @@ from subprocess import PIPE, Popen
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.checkpoint.doubtful_exports import MARK
+from replayaudit.torch.provenance.doubtful_exports import MARK
 from tests.support.service import BINARY
 
 NAMED = {"StoppedError: replays went against h1/cpu1"}

@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import re
 import signal
+import sys
 import time
 import traceback
 from multiprocessing.connection import wait
@@ -70,6 +71,8 @@ def _show_stacks(processes):
 
 def _answer(pipe, function, *args):
     faulthandler.register(STACKS, file=2)
+    if warm := sys.modules.get("tests.support.warm"):  # A rank that was spawned has none.
+        warm.keep_the_list_of_kernels()
     try:
         pipe.send(("", function(*args)))
     except Exception:

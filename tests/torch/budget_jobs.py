@@ -9,7 +9,8 @@ from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
-from replayaudit.torch.screen import budget, spending
+from replayaudit.torch.screen import budget
+from replayaudit.torch.step import spending
 from tests.torch.small_jobs import DDP
 
 WIDTH, HEADS, TOKENS, WORDS = 64, 2, 32, 96

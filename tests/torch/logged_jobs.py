@@ -4,9 +4,7 @@ import contextlib
 import json
 import os
 import random
-import tempfile
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import torch
@@ -15,6 +13,7 @@ from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 
+from replayaudit.record.files import files_in, make_folder, read_file, write_file
 from replayaudit.torch.internals import local
 from replayaudit.torch.lookback.posing import pose
 from tests.support.ranks import on_ranks
@@ -89,9 +88,9 @@ def replay(root, *args, rank=1, ranks=3, stretches=((1, 0, 8),), hosts=("s0",), 
     return results_in(shared)
 
 
-def look_back_on(framework_job, start, steps, replayers=1):
+def look_back_on(framework_job, start, steps, replayers=1, folder=None):
     """For a `framework_jobs.Job` that has trained. `start` starts it, given further variables."""
-    [notes] = framework_job.root.rglob("logged")
+    [notes] = [folder / "logged"] if folder else framework_job.root.rglob("logged")
     shared = order_replays(notes.parent, 1, framework_job.ranks, [(1, 0, steps)])
     prepare, framework_job.ranks = framework_job.prepare, replayers
     framework_job.prepare = partial(_pose_and_prepare, prepare)
@@ -106,20 +105,20 @@ def _pose_and_prepare(prepare):
 
 def order_replays(folder, rank, ranks, stretches):
     """Makes the folder that the command would. Each stretch is (attempt, after, through)."""
-    shared = Path(tempfile.mkdtemp(dir=folder.parent))
+    shared = folder.parent / f"board-{os.urandom(4).hex()}"
     for name in "todo", "taken", "results":
-        (shared / name).mkdir()
+        make_folder(shared / name, parents=True)
     order = {"folder": str(folder), "chip": {"host": f"h{rank}"}, "rank": rank}
     order |= {"ranks": ranks, "attempt": max(stretches)[0]}
-    (shared / "order.json").write_text(json.dumps(order))
+    write_file(shared / "order.json", json.dumps(order).encode())
     for place, stretch in enumerate(stretches):
         steps = dict(zip(("attempt", "after", "through"), stretch, strict=True))
-        (shared / "todo" / f"{place:04}").write_text(json.dumps({"steps": steps}))
+        write_file(shared / "todo" / f"{place:04}", json.dumps({"steps": steps}).encode())
     return shared
 
 
 def results_in(shared):
-    lines = (line for path in shared.glob("results/*") for line in path.read_text().splitlines())
+    lines = b"".join(map(read_file, files_in(shared / "results", "*.jsonl"))).splitlines()
     return sorted(map(json.loads, lines), key=lambda each: each.get("at", {}).get("step", 0))
 
 

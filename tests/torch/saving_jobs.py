@@ -35,8 +35,8 @@ class Gate:
 class Loop:
     """One of three ranks. By default it saves at steps 0, 4, 8 and so on, and at its last."""
 
-    def __init__(self, rank, coordinator, root, address):
-        start_rank(rank, coordinator, root, host="h{rank}." + root.name)
+    def __init__(self, rank, coordinator, root, address, ranks=3):
+        start_rank(rank, coordinator, root, ranks, host="h{rank}." + root.name)
         torch.manual_seed(0)
         self.rank, self.folder = rank, root / "run"
         self.model = nn.parallel.DistributedDataParallel(small_jobs.mlp())

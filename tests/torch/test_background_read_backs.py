@@ -1,19 +1,28 @@
 """A framework's save is read back beside training, with every check that it has in place."""
 
 import contextlib
+import itertools
 import json
+import os
+import signal
 import threading
+from functools import partial
+from importlib import import_module
 from types import SimpleNamespace
 
 import pytest
 import torch
 
 from replayaudit.torch import Framework, FrameworkAudit, Plan, SetupError
-from replayaudit.torch.checkpoint import bare_files, foreign, ownership
+from replayaudit.torch.checkpoint import foreign, ownership
+from replayaudit.torch.provenance import bare_files
 from replayaudit.torch.state import formats
+from tests.support.framework_jobs import Job, edited, fault
+from tests.support.service import DOUBTFUL
 from tests.torch import small_jobs
 from tests.torch.saving_jobs import Gate, good
 from tests.torch.saving_jobs import play as play
+from tests.torch.test_framework import SCRIPT, train
 
 
 class Saves(Framework):
@@ -88,6 +97,42 @@ def test_a_save_that_has_returned_to_its_script_outlasts_a_kill(play):
     assert play(saves_at_once) == ([{"MainThread"}] * 3, good(1))
 
 
+def kill_in_place(owner, name, call):
+    """Kills the job in that call of a function, if the job's own thread makes it."""
+    function, calls = getattr(owner := import_module(owner), name), itertools.count(1)
+
+    def dying(*args):
+        if next(calls) == call and threading.current_thread() is threading.main_thread():
+            os.kill(os.getpid(), signal.SIGKILL)
+        return function(*args)
+
+    setattr(owner, name, dying)
+
+
+@pytest.mark.parametrize(
+    ("where", "first"),
+    [
+        (("replayaudit.torch.checkpoint.foreign", "hash_all", 2), 2),
+        (("replayaudit.group.reporting", "report_checkpoint", 2), 2),
+        (("replayaudit.torch.checkpoint.failures", "note_failed", 4), 4),
+    ],
+    ids=["in the read-back", "before the report", "after the report"],
+)
+def test_a_kill_as_an_asynchronous_save_is_read_back_in_place_costs_only_that_save(
+    tmp_path, service, where, first
+):
+    script = edited(SCRIPT, tmp_path, {"0, None, True, True": "0, None, False, True"})
+    job = Job(tmp_path, service, script, partial(kill_in_place, *where), ranks=1)
+    with pytest.raises(EOFError):
+        job.train(tmp_path / "out", 7)
+    service.catch_up(tmp_path / "spools")
+    assert job.grades == {f"step-{step}": "screened" for step in {2, first}}
+    job.prepare = None
+    resumed_from, weights = train(job, 7)
+    assert (resumed_from, job.grades["step-6"]) == (first, "screened")
+    assert train(job, 7, REPLAYAUDIT_RESUME="from-scratch") == (0, weights)
+
+
 def takes_the_manifests_name(loop, is_late):
     saves, theirs = Saves(loop), '{"rows": 5}'
     Gate(foreign, "certify").open_once_awaited(saves.audit)
@@ -126,3 +171,29 @@ def saves_after_a_wrong_step(loop):
 def test_after_a_tainted_save_a_restart_without_the_service_has_nothing_to_go_by(play):
     results, grades = play(saves_after_a_wrong_step)
     assert (results[0], grades) == (["1", False], {1: "screened", 2: "tainted"})
+
+
+def test_an_alarm_gets_its_rescue_if_the_save_of_that_very_step_fails(tmp_path, service):
+    once = {"self.step == 4:": "self.step == 4 and not checkpoint.rescue:"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, once))
+    for each in job.train(tmp_path / "out", 8, "wrong-write", faults=[fault(5, chip="h2")]):
+        assert each.error == "StoppedError: replays went against h2/cpu2"
+    assert (job.named, job.grades["step-4"]) == ([("h2/cpu2", 5)], "screened")
+    assert train(job, 6, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)[0] == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other ranks may not know of it")
+def test_a_frameworks_rescue_that_raises_does_not_hide_the_stop(tmp_path, service):
+    write = "state = self.contents()\n"
+    full = {write: f"{write}            if checkpoint.rescue: raise OSError(28, 'No space')\n"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, full))
+    endings = job.train(tmp_path / "out", 8, faults=[fault(4, chip="h2")])
+    if job.named != [("h2/cpu2", 4)]:
+        pytest.fail(f"the chip must be named all the same: {job.named}")
+    assert {each.error for each in endings} == {"StoppedError: replays went against h2/cpu2"}
+
+
+def test_a_pipe_among_a_checkpoints_files_is_not_read(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "weights").touch()
+    assert list(ownership.stamps(tmp_path)) == ["weights"]

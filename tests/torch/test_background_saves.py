@@ -12,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 
-from replayaudit import PeerLostError, reporting
-from replayaudit.group import background
+from replayaudit import PeerLostError
+from replayaudit.group import background, reporting
 from replayaudit.torch import StoppedError
 from replayaudit.torch.checkpoint import metadata, shards, staging
 from replayaudit.torch.history.step_log import StepLog

@@ -17,10 +17,10 @@ def reads_with(me, error=None, where=""):
     """Rank 0 gets that error for each file of the checkpoints whose names end so."""
     real = shards.check
 
-    def check(path):
+    def check(path, *more):
         if error and me.rank == 0 and path.parent.name.endswith(where):
             raise error
-        return real(path)
+        return real(path, *more)
 
     shards.check = check
     me.train(DDP(mlp()), count=4)

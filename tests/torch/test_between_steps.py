@@ -2,10 +2,12 @@
 doubt wherever training may go by it."""
 
 import contextlib
+import ctypes
 import math
 import runpy
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -180,21 +182,111 @@ def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path
     assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 19, 20, 21, 23, 25, 27, 29, 30]
 
 
-def prepares_its_data(me, faults):
+def prepares_its_data(me, faults, way):
     spoil(faults)
     NOW["step"] = -1  # The chip is right again as the audit tests it.
     data, model = batch(0, me.rank).tanh(), DDP(nn.Linear(32, 32))
+    if way == "an array":
+        data = data.numpy()
+    if way == "a glance as an array":
+        data.numpy().mean()
     NOW["step"] = 0
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
-    for _ in me.steps(model, optimizer, STEPS, **LOGGED):
-        me.gradient(lambda rows: model(rows).square().mean().backward(), data)
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+        if step == 2:
+            rows = torch.as_tensor(data)
+        if step == 4:
+            rows = torch.as_tensor(data)[torch.tensor([1, 0])].cos()
+        if step == 6:
+            rows = torch.tensor(data.tolist())
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing follows the set-up")
-def test_data_that_the_chip_got_wrong_before_the_audit_began_keeps_the_doubt(tmp_path):
-    assert doubted(looked_back(tmp_path, prepares_its_data, faults=[("h1", "aten::tanh", -1)]))
+@pytest.mark.parametrize(("host", "steps"), [("h1", [2, 4, 5, 6]), ("h0", [])])
+def test_data_from_before_the_audit_keeps_the_doubt_if_a_replayer_makes_other(
+    tmp_path, host, steps
+):
+    found = looked_back(tmp_path, prepares_its_data, "a tensor", faults=[(host, "aten::tanh", -1)])
+    assert doubted(found) == steps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like data from a file")
+@pytest.mark.parametrize("way", ["an array", "a glance as an array"])
+def test_wrong_data_that_left_the_chip_before_the_audit_keeps_the_doubt(tmp_path, way):
+    faults = [("h1", "aten::tanh", -1)]
+    assert doubted(looked_back(tmp_path, prepares_its_data, way, faults=faults))
+
+
+def works_unseen(me, _):
+    model, total = DDP(nn.Linear(32, 32)), torch.zeros(())
+    optimizer, buffer = torch.optim.SGD(model.parameters(), 0.1), np.ones((8, 32), np.float32)
+
+    (pool := ThreadPoolExecutor(1)).submit(int)  # Its thread is older than the audit.
+
+    def elsewhere(work):
+        return pool.submit(work).result()
+
+    def foreign_kernel(tensor):
+        ctypes.memset(tensor.data_ptr(), 0, 4)
+        return tensor
+
+    def gradient(rows):
+        (loss := model(rows).square().mean()).backward()
+        total.add_(loss.detach())
+        return loss.detach()
+
+    for step, rows in enumerate(me.steps(model, optimizer, 16, **LOGGED), 1):
+        if step == 2:
+            rows = elsewhere(rows.tanh)
+        if step == 3:
+            rows = elsewhere(rows.tanh)[:4] + 1
+        if step == 4:
+            elsewhere(rows.tanh_)
+        if step == 6:
+            rows = foreign_kernel(torch.empty(8, 32)).nan_to_num()
+        if step == 7:
+            rows = foreign_kernel(rows).mul_(2)
+        if step == 9:
+            rows = rows[: 1 + elsewhere(rows[0].argmax).item() % 8]
+        if step in (11, 12):  # The host's own data, in memory that it uses again.
+            buffer += 1
+            rows = torch.from_numpy(buffer)
+        if step == 13:
+            (filled := torch.empty(8, 32))[:4], filled[4:] = rows[4:], rows[:4]
+            rows = filled
+        loss = me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if step == 15:  # The step's claim has both.
+            dist.all_reduce(both := loss + total)
+            optimizer.param_groups[0]["lr"] = 0.1 / (1 + both.item())
+
+
+def test_what_another_thread_or_a_foreign_kernel_has_made_keeps_the_doubt(tmp_path):
+    found = looked_back(tmp_path, works_unseen, stretches=[(1, 0, 16)])
+    assert doubted(found) == [2, 3, 4, 6, 7, 9]
+
+
+def loads_on_a_thread(me, faults):
+    spoil(faults)
+    model, pool = DDP(nn.Linear(32, 32)), ThreadPoolExecutor(1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    def load(rows):
+        return rows.sin() * rows[0, 0].cos().item()
+
+    for rows in me.steps(model, optimizer, STEPS, **LOGGED):
+        rows = pool.submit(load, rows).result()
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_small_work_of_a_thread_that_the_loop_has_started_is_replayed(tmp_path):
+    faults = [("h1", "aten::sin", 2), ("h1", "aten::cos", 6)]
+    assert doubted(looked_back(tmp_path, loads_on_a_thread, faults=faults)) == [2, 5, 6]
 
 
 def makes_micro_batches(me, faults):
@@ -214,7 +306,7 @@ def makes_micro_batches(me, faults):
         optimizer.zero_grad()
 
 
-def test_work_between_two_micro_batches_is_replayed_too(tmp_path):
+def test_work_between_two_micro_batches_is_replayed(tmp_path):
     found = looked_back(tmp_path, makes_micro_batches, faults=[("h1", "aten::sin", 4)])
     assert doubted(found) == [4]
 

@@ -13,8 +13,8 @@ from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import SetupError
-from replayaudit.torch.checkpoint import asking, restart, vetting
 from replayaudit.torch.history.step_log import StepLog
+from replayaudit.torch.restart import asking, choosing, vetting
 
 WAYS = "the newest", "either", "named", "ordered", "named, only clean", "ordered, only clean"
 #: The job gets the service's offer, or the checkpoint, or neither.
@@ -69,7 +69,7 @@ def test_only_a_request_for_the_newest_lets_the_audit_choose(tmp_path, monkeypat
         settings.accept = "clean" if "only clean" in way else "best"
         newest = {"the newest": True, "either": None}.get(way, False)
         try:
-            got, use = restart.choose(world, settings, path, newest)
+            got, use = choosing.choose(world, settings, path, newest)
             vetting.vet(world, settings, got, use)
         except SetupError:
             return "refused"
@@ -85,4 +85,14 @@ def test_a_scripts_option_does_not_silently_replace_the_variables_path(tmp_path,
     world, path, _ = run_with(tmp_path, "screened")
     monkeypatch.setenv("REPLAYAUDIT_RESUME", str(path))
     with pytest.raises(SetupError, match="Drop either"):
-        restart.choose(world, SimpleNamespace(resume=None, report_only=False))
+        choosing.choose(world, SimpleNamespace(resume=None, report_only=False))
+
+
+@pytest.mark.parametrize(
+    "typed", ["S3://b/run/step-2", "s3a://b/run/step-2/", "s3://b//run/step-2"]
+)
+@pytest.mark.parametrize("resume", ["s3://b/run/step-2", "recommended"])
+def test_the_variable_may_name_a_checkpoint_on_a_store_in_any_spelling(monkeypatch, typed, resume):
+    monkeypatch.setenv("REPLAYAUDIT_RESUME", typed)
+    settings = SimpleNamespace(resume=resume)
+    assert (choosing._two_orders(settings), choosing._given(settings)) == ("", "s3://b/run/step-2")

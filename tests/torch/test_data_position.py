@@ -6,7 +6,7 @@ import pytest
 
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.torch import SetupError
-from replayaudit.torch.checkpoint.data_position import DataPosition
+from replayaudit.torch.restart.data_position import DataPosition
 
 NAMES = "attempt-1-step-5", "attempt-1-step-5-verified-2"
 

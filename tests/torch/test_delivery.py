@@ -10,8 +10,8 @@ from safetensors.torch import load_file
 
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.delivery import sources, writing
+from replayaudit.torch.provenance import exports
 from tests.support.framework_jobs import EXAMPLES, Job
 from tests.support.service import BINARY
 
@@ -64,7 +64,7 @@ def test_a_trainers_proved_model_loads_and_can_be_checked_by_anyone(tmp_path, se
     order = {"REPLAYAUDIT_VERIFY": str(run / "checkpoint-12"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(run, **order)[0].error == ""
     shutil.rmtree(run / "checkpoint-12")  # Only the proved copy is left, which has no settings.
-    done = service.command("deliver", run, out)
+    done = service.command("deliver", "./a", "m", cwd=tmp_path)
     assert done.returncode == 0, done.stderr
     delivered, saved = map(AutoModelForCausalLM.from_pretrained, (out, run))
     assert_same(delivered.state_dict(), saved.state_dict())

@@ -2,14 +2,16 @@
 
 import os
 import shutil
+import subprocess
 from types import SimpleNamespace
 
 import pytest
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import asking, doubtful_exports
-from replayaudit.torch.checkpoint.exports import Exports
+from replayaudit.torch.provenance import doubtful_exports
+from replayaudit.torch.provenance.exports import Exports
+from replayaudit.torch.restart import asking
 from tests.support.framework_jobs import Job, fault
 from tests.torch.test_bare_files import SCRIPT
 
@@ -25,7 +27,9 @@ def job(tmp_path, monkeypatch):
     monkeypatch.setattr(doubtful_exports, "_jobs", {})
     for name in "rename", "replace":
         monkeypatch.setattr(os, name, doubtful_exports._following(getattr(os, name)))
-    monkeypatch.setattr(doubtful_exports, "_follow_renamings", lambda: None)
+    for name in "copyfile", "copystat":
+        monkeypatch.setattr(shutil, name, doubtful_exports._noting_copy(getattr(shutil, name)))
+    monkeypatch.setattr(doubtful_exports, "_follow_files", lambda: None)
     monkeypatch.chdir(tmp_path)
     lineage = Lineage(attempt=1, step=1, grade=Grade.screened)
     world = SimpleNamespace(rank=0, key=b"k", lineage=lineage, folder=RunFolder(tmp_path / "run"))
@@ -61,10 +65,30 @@ def test_a_mark_reaches_an_export_under_its_new_name(job, tmp_path, doubt_is_fir
     assert marks_in(tmp_path) == {f"{each}IN-DOUBT.txt" for each in names}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing follows a copy")
-def test_a_copy_of_an_export_gets_its_mark(job, tmp_path):
+@pytest.mark.parametrize("doubt_is_first", [True, False])
+def test_the_scripts_copy_of_an_export_gets_its_mark(job, tmp_path, doubt_is_first):
+    if doubt_is_first:
+        job.folder.note_doubtful(1, 1)
+    job.save("w"), job.save("model/model.safetensors")
+    (tmp_path / "model/config.json").write_text("{}")
+    shutil.copy("w", "copy"), shutil.copy2("copy", "again"), shutil.copytree("model", "tree")
+    shutil.copyfile("model/model.safetensors", "part"), shutil.copy("model/config.json", "config")
+    job.folder.note_doubtful(1, 1)
+    names = "w.", "copy.", "again.", "model/", "tree/", "part."
+    assert marks_in(tmp_path) == {f"{each}IN-DOUBT.txt" for each in names}
+
+
+def test_another_programs_copy_of_a_folder_says_that_it_is_unproved_and_where_to_ask(job, tmp_path):
+    job.save("model/model.safetensors")
+    subprocess.run(["cp", "-r", "model", "copy"], check=True)
+    [note] = (tmp_path / "copy").rglob("UNPROVED.txt")
+    assert f"replayaudit exports {job.folder.path}" in note.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows where that copy is")
+def test_another_programs_copy_of_an_export_gets_its_mark(job, tmp_path):
     job.save("w")
-    shutil.copy("w", "copy")
+    subprocess.run(["cp", "w", "copy"], check=True)
     job.folder.note_doubtful(1, 1)
     assert marks_in(tmp_path) == {"w.IN-DOUBT.txt", "copy.IN-DOUBT.txt"}
 

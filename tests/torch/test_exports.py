@@ -21,7 +21,7 @@ def test_a_final_model_brings_its_runs_taint(runs, tmp_path):  # noqa: F811
     assert "would begin at step 0" in error(second, "from-a", BASE=str(tmp_path / "a"))
 
 
-def test_so_does_a_copy_of_that_model(runs, tmp_path):  # noqa: F811
+def test_a_copy_of_a_final_model_brings_its_runs_taint(runs, tmp_path):  # noqa: F811
     first, _ = runs
     saves = "__import__('copy').deepcopy(trainer.model).save_pretrained(sys.argv[1] + '-copy')"
     first.script.write_text(f"{first.script.read_text()}\nif arguments.should_save: {saves}")
@@ -52,7 +52,7 @@ trainer.model.half().save_pretrained(sys.argv[1] + "-final")"""
     assert "was cut short" in error(second, "b", BASE=str(tmp_path / "a-final"))
 
 
-def test_its_heir_is_proved_once_the_checkpoint_with_those_weights_is(runs, tmp_path):  # noqa: F811
+def test_a_final_models_heir_is_proved_once_the_checkpoint_with_those_weights_is(runs, tmp_path):  # noqa: F811
     first, second = runs
     second.env["BASE"] = str(tmp_path / "a")
     assert error(first, "a") == error(second, "b") == ""

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import torch
 
-from replayaudit.torch.checkpoint.generators import Generators
+from replayaudit.torch.restart.generators import Generators
 from replayaudit.torch.state.training import State
 
 

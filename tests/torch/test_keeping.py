@@ -56,7 +56,7 @@ def test_one_name_keeps_the_checkpoint_before_the_last_passed_sample(job):
     assert 8 in kept_steps(job) and 2 not in kept_steps(job)
 
 
-def test_report_only_keeps_it_too_and_waits_for_no_certificate(job):
+def test_report_only_keeps_the_checkpoint_before_the_last_passed_sample_without_a_certificate(job):
     train(job, 14, "one-name", REPLAYAUDIT_REPORT_ONLY="1", REPLAYAUDIT_SERVICE="")
     assert kept_steps(job) == [8, 12]
 

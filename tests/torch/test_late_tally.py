@@ -10,8 +10,8 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.standin.torch_memory import bits, tensors_in
 from replayaudit.torch import StoppedError
-from replayaudit.torch.checkpoint.exports import record_of
 from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.provenance.exports import record_of
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 from tests.torch.test_rescued_updates import saved_state
 from tests.torch.test_whole_updates import sharded

@@ -4,13 +4,15 @@ import contextlib
 import os
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 import torch
 import torch.distributed as dist
+from torch.optim.lr_scheduler import LinearLR
 
-from replayaudit.torch import leaving
-from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
+from replayaudit.torch import Audit, leaving
+from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 from tests.torch.test_whole_updates import sharded
 
 
@@ -201,25 +203,200 @@ def test_a_loop_that_drops_its_iterator_before_finish_gets_its_last_checkpoint(t
     assert run(tmp_path, breaks_and_finishes, ranks=2).recommended == 3
 
 
-def leaves_before_a_rare_change(me):
+def leaves_before_a_rare_change(me, last, count=6):
+    """As a job does that is told to stop."""
+    if me.options and me.options.get("verify"):
+        os.environ["REPLAYAUDIT_HOST"] = f"v{me.rank}"
     model = DDP(mlp())
-    optimizer = torch.optim.SGD(model.parameters())
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
     schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-    steps = me.steps(model, optimizer, 9, extra={"schedule": schedule})
-    for rows in steps:
+    steps = me.steps(model, optimizer, count, extra={"schedule": schedule})
+    with contextlib.suppress(SystemExit):
+        for rows in steps:
+            me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+            optimizer.step()
+            optimizer.zero_grad()
+            if NOW["step"] == last:
+                me.audit.finish()
+                break
+            if NOW["step"] % 3 == 0:
+                schedule.step()
+
+
+def test_no_restart_trains_on_from_a_turn_that_was_left_before_an_epochs_schedule(tmp_path):
+    train = partial(run, tmp_path, leaves_before_a_rare_change, ranks=2, checkpoint_keep=1)
+    left = train(3)
+    assert (left.error, left.recommended) == ("", 3)
+    whole_turn = train(None, verify=str(left.folder / "attempt-1-step-3"))
+    assert "cannot tell whether a chip erred" in whole_turn.error
+    assert (left.listed_suspects, left.recommended) == (set(), 3)
+    assert train(3, verify=str(left.folder / "attempt-1-step-3")).error == ""
+    assert "step-3-verified" in left._command("resume", accept="clean")
+    for choice in {}, {"resume": left._command("resume").strip()}, {"accept": "clean"}:
+        refused = train(None, **choice)
+        assert "extra['schedule'] may have missed" in refused.error and not refused.states
+    before = f"{left.folder}/attempt-1-step-2"
+    assert refused.error.endswith(before)
+    again = train(None, resume=before)
+    assert (again.error, list(again.states)) == ("", [3, 4, 5, 6])
+    assert again.first_difference(train(None, audited=False)) is None
+
+
+def test_a_run_that_was_left_in_its_last_turn_gets_more_steps_only_by_a_persons_order(tmp_path):
+    train = partial(run, tmp_path, leaves_before_a_rare_change, ranks=2)
+    folder = train(3, 3).folder
+    same = train(3, 3)
+    assert (same.error, same.states) == ("", {})
+    assert f"REPLAYAUDIT_RESUME to {folder}/attempt-1-step-2" in train(None).error
+    ordered = train(None, accept_left_turn=True)
+    assert (ordered.error, list(ordered.states)) == ("", [4, 5, 6])
+
+
+def leaves_after(me, last, halves_every=0, warms_up=False):
+    """It sets its rate by hand, unless it `warms_up`."""
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    extra = {"schedule": LinearLR(optimizer, total_iters=1)} if warms_up else {}
+    for rows in me.steps(model, optimizer, 6, extra=extra):
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
-        if NOW["step"] == 3:
-            break
-        if NOW["step"] % 3 == 0:
+        for schedule in extra.values():
             schedule.step()
-    me.audit.finish()
+        if NOW["step"] == last:
+            me.audit.finish()
+            break
+        if halves_every and NOW["step"] % halves_every == 0:
+            optimizer.param_groups[0]["lr"] /= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that turn looks like a whole one")
-def test_a_turn_that_is_left_before_an_epochs_schedule_steps_gets_no_checkpoint(tmp_path):
-    assert run(tmp_path, leaves_before_a_rare_change, ranks=2).recommended == 2
+@pytest.mark.parametrize("warms_up", [False, True])
+def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_path, warms_up):
+    train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_every=10)
+    for step in 3, 4:
+        left = train(step, 0, warms_up)
+        assert (left.error, left.recommended) == ("", step)
+    last = train(None, 0, warms_up)
+    assert (last.error, list(last.states)) == ("", [5, 6])
+    assert last.first_difference(train(None, 0, warms_up, audited=False)) is None
+
+
+def test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change(tmp_path):
+    train = partial(run, tmp_path, leaves_after, ranks=2)
+    assert train(3, 2).error == ""
+    assert train(4, 2, accept_left_turn=True).error == ""  # It has not changed in this start.
+    assert "the optimizer's settings may have missed" in train(None, 2).error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rate has been constant so far")
+def test_a_first_change_by_hand_that_a_break_has_skipped_is_not_lost(tmp_path):
+    train = partial(run, tmp_path, leaves_after, ranks=2)
+    train(2, 2)
+    again = train(None, 2)
+    assert again.error or again.first_difference(train(None, 2, audited=False)) is None
+
+
+class Progress:
+    seen, scale = 0, 1.0
+
+    def state_dict(self):
+        return {"seen": self.seen, "scale": self.scale}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+def scales_its_loss_now_and_then(me, last):
+    model, progress = DDP(mlp()), Progress()
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4, extra={"progress": progress}):
+        me.gradient(lambda rows: (model(rows).square().mean() * progress.scale).backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        progress.seen += 1
+        if NOW["step"] == last:
+            return me.audit.finish()
+        if NOW["step"] % 2 == 0:
+            progress.scale /= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loader's epoch looks the same")
+def test_a_rare_change_to_a_busy_object_that_a_break_has_skipped_is_not_lost(tmp_path):
+    train = partial(run, tmp_path, scales_its_loss_now_and_then, ranks=2)
+    train(2)
+    again = train(None)
+    assert again.error or again.first_difference(train(None, audited=False)) is None
+
+
+class CountingLoader:
+    drawn = 0
+
+    def state_dict(self):
+        return {"drawn": self.drawn}
+
+    def load_state_dict(self, state):
+        self.drawn = state["drawn"]
+
+    def __iter__(self):
+        while True:
+            self.drawn += 1
+            yield batch(self.drawn, 0)
+
+
+def draws_from_a_loader(me, stop, order):
+    """Notes which batch each step gets."""
+    model, loader = DDP(mlp()), CountingLoader()
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    audit = Audit(model, optimizer, extra={"loader": loader}, **me.options)
+    steps = audit.steps(6)
+    batches = iter(loader)
+    turns = zip(batches, steps, strict=False) if order == "zip" else ((None, e) for e in steps)
+    for rows, done in turns:
+        if done == stop:
+            return audit.finish()
+        rows = next(batches) if rows is None else rows
+        audit.gradient(lambda rows: model(rows).square().mean().backward())(rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        me.states[done + 1] = loader.drawn
+
+
+def test_a_restart_that_would_skip_the_batch_that_zip_has_drawn_is_refused(tmp_path):
+    train = partial(run, tmp_path, draws_from_a_loader, ranks=2, checkpoint_every=10)
+    assert train(3, "zip").error == ""
+    refused = train(None, "zip")
+    assert "would skip a batch" in refused.error and not refused.states
+    assert train(None, "zip", check_data=False).states[4] == [5, 5]
+
+
+def test_a_loader_that_is_drawn_from_in_the_body_goes_on_with_its_next_batch(tmp_path):
+    train = partial(run, tmp_path, draws_from_a_loader, ranks=2, checkpoint_every=10)
+    assert train(3, "in the body").error == ""
+    again = train(None, "in the body")
+    assert (again.error, again.states[4]) == ("", [4, 4])
+
+
+def draws_as_its_body_ends(me, stop):
+    model, loader = DDP(mlp()), CountingLoader()
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    audit = Audit(model, optimizer, extra={"loader": loader}, **me.options)
+    rows = next(batches := iter(loader))
+    for done in audit.steps(6):
+        audit.gradient(lambda rows: model(rows).square().mean().backward())(rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        me.states[done + 1], rows = loader.drawn, next(batches)
+        if done + 1 == stop:
+            return audit.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an epoch's end")
+def test_a_batch_that_was_drawn_just_before_a_break_is_not_skipped(tmp_path):
+    train = partial(run, tmp_path, draws_as_its_body_ends, ranks=2, checkpoint_every=10)
+    if error := train(3).error:
+        pytest.fail(error)
+    again = train(None)
+    assert again.error or again.states[4] == [4, 4]
 
 
 KEEPS_ITS_STEPS = """

@@ -239,7 +239,7 @@ def counting_with_an_outlier(me):
     counting(me, "the result", "always")
 
 
-def test_a_sample_that_an_outlier_brings_about_sees_a_miscount_too(tmp_path):
+def test_a_sample_that_an_outlier_brings_about_sees_a_miscount(tmp_path):
     got = run(tmp_path, counting_with_an_outlier)
     assert got.named == {"h1"} and max(got.states) < BAD_STEP
 

@@ -3,14 +3,16 @@
 import json
 import socket
 import subprocess
+import threading
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 
-from replayaudit.torch.history import log_choice
+from replayaudit.torch.history import log_choice, log_writer
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from tests.support.service import BINARY
-from tests.torch.small_jobs import DDP, mlp, run
+from tests.torch.small_jobs import DDP, NOW, mlp, run
 
 
 @pytest.mark.parametrize(
@@ -45,8 +47,12 @@ def test_the_hosts_work_for_each_weight_counts():
     assert "to a step" in forecast(70e9, 4096, 8192, True, tensors=10_000).objection()
 
 
+def disk_with(free_bytes):
+    return patch("shutil.disk_usage", lambda _: SimpleNamespace(free=free_bytes()))
+
+
 def job_that_allows(me, cost, steps):
-    with patch.object(log_choice, "MAX_COST", cost):
+    with patch.object(log_choice, "MAX_COST", cost), disk_with(lambda: 10**12):
         me.train(DDP(mlp()), count=steps)
 
 
@@ -60,13 +66,40 @@ def test_a_restart_keeps_the_log_on_and_status_and_doctor_give_its_size(tmp_path
     assert (ending.error, list(ending.states)) == ("", [5, 6, 7, 8])
     assert len(list(ending.folder.glob("replay-log/*/2-*"))) == 3
     size = state_of(ending, 2)["size"]
-    assert "a step" in size and "reaches back" in size
+    assert "a step" in size and "reaches back 25,000 steps" in size
     assert size in ending._command("status")
+    assert size in doctors_word(ending)
+
+
+def doctors_word(ending):
     with socket.socket() as no_service:
         no_service.bind(("127.0.0.1", 0))
         address = "{}:{}".format(*no_service.getsockname())
         doctor = [BINARY, "doctor", "--folder", ending.folder, "--service", address]
-        assert size in subprocess.run(doctor, capture_output=True, text=True).stdout
+        return subprocess.run(doctor, capture_output=True, text=True).stdout
+
+
+def job_whose_disk_fills(me, full_rank, from_step, steps):
+    def free_bytes():
+        return 10**9 if me.rank == full_rank and NOW["step"] >= from_step else 10**12
+
+    def sync(writer, real=log_writer.LogWriter.sync):
+        real(writer)
+        writer._add((done := threading.Event()).set, 0, 0)
+        done.wait()
+
+    keeping_up = patch.object(log_writer.LogWriter, "sync", sync)
+    with disk_with(free_bytes), patch.object(log_writer, "SPACE_S", 0), keeping_up:
+        me.train(DDP(mlp()), count=steps, checkpoint_every=16)
+
+
+@pytest.mark.parametrize(("rank", "from_step", "steps"), [(0, 0, 2), (1, 3, 34)])
+def test_the_logs_reach_is_that_of_the_rank_with_the_least_room_now(
+    tmp_path, rank, from_step, steps
+):
+    ending = run(tmp_path, job_whose_disk_fills, rank, from_step, steps, replay_log=True)
+    assert "reaches back 1,500 steps" in (size := state_of(ending, 1)["size"])
+    assert size in ending._command("status") and size in doctors_word(ending)
 
 
 def test_a_restart_keeps_the_log_off_until_a_setting_turns_it_on(tmp_path):

@@ -101,6 +101,13 @@ def test_a_copy_catches_up_with_a_late_server_a_lost_disk_and_pruning(tmp_path):
     assert (copy(), copier.problem) == ({"1-a-9.log": b"newer"}, "")
 
 
+def test_a_server_ends_once_its_log_is_deleted(tmp_path):
+    folder, remote = serve(tmp_path)
+    eventually(remote.answers)
+    shutil.rmtree(folder)
+    eventually(lambda: not remote.answers())
+
+
 def test_a_server_refuses_another_runs_secret_and_any_file_but_a_log(tmp_path):
     _, remote = serve(tmp_path)
     eventually(remote.answers)

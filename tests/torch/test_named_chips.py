@@ -122,7 +122,7 @@ def test_no_unproved_step_of_a_named_chip_is_recommended(tmp_path):
     assert not offer.get("available") or offer.get("step", 0) < STUCK["onset"]
 
 
-def test_nor_one_of_a_lone_suspect(tmp_path):
+def test_no_unproved_step_of_a_lone_suspect_is_recommended(tmp_path):
     """With all ranks on one host, nobody can be named."""
     stop, _ = train(tmp_path, fault(5, "one1"), hosts="one")
     assert stop and not ask("verdicts", tmp_path)["verdicts"]
@@ -133,7 +133,7 @@ def test_nor_one_of_a_lone_suspect(tmp_path):
     assert train(tmp_path, hosts="one", accept_doubtful=True) == ("", [5, 6])
 
 
-def test_nor_one_that_a_lone_suspect_has_trained_since(tmp_path):
+def test_no_step_that_a_lone_suspect_has_trained_since_its_error_is_recommended(tmp_path):
     assert train(tmp_path, fault(5, "one1"), hosts="one")[0]
     assert train(tmp_path, hosts="one", steps=2, resume="from-scratch") == ("", [1, 2])
     assert not ask("resume", tmp_path)["available"]
@@ -162,7 +162,9 @@ def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tm
     assert train(tmp_path, accept_doubtful=True) == ("", [5, 6])
 
 
-def test_and_still_does_under_a_shared_service(tmp_path, service):
+def test_a_chip_that_a_jobs_own_service_named_is_still_refused_under_a_shared_service(
+    tmp_path, service
+):
     assert "h1" in train(tmp_path, fault(5))[0]
     start = ask("resume", tmp_path, "--accept-doubtful")["path"]
     shared = {"service": service.address, "spool": tmp_path / "spools", "resume": start}
@@ -230,7 +232,7 @@ def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(
     assert (offer("after")["available"], offer("after")["step"]) == (True, 2)
 
 
-def test_and_those_that_a_run_has_inherited(tmp_path, start, offer):
+def test_a_naming_in_another_run_puts_inherited_steps_in_doubt(tmp_path, start, offer):
     start("spoilt", STUCK, steps=4)
     assert start("heir", hosts="a", resume=offer("spoilt")["path"]) == ("", [5, 6])
     (tmp_path / "heir").rename(tmp_path / "moved")
@@ -243,7 +245,7 @@ def test_and_those_that_a_run_has_inherited(tmp_path, start, offer):
     assert "h1" in offer("moved", "--accept-doubtful")["doubt"]
 
 
-def test_but_not_those_that_were_proved_before(start, offer):
+def test_a_naming_puts_no_inherited_steps_in_doubt_that_were_proved_before(start, offer):
     assert "h1" in start("first", fault(5))[0]
     assert not start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])[0]
     assert start("first", hosts="a") == ("", [5, 6])
@@ -252,7 +254,7 @@ def test_but_not_those_that_were_proved_before(start, offer):
     assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)
 
 
-def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
+def test_proved_steps_stay_out_of_doubt_if_the_run_is_moved_after_the_proof(tmp_path, start, offer):
     stop = start("first", fault(5))[0]
     start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])
     start("first", hosts="a")
@@ -265,7 +267,7 @@ def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
     assert offer("moved")["step"] == 8
 
 
-def test_nor_for_its_heirs_though_a_new_doubt_counts(tmp_path):
+def test_a_moved_runs_proved_steps_put_no_heir_in_doubt_though_a_new_doubt_counts(tmp_path):
     (first := tmp_path / "first").mkdir()
     assert "h1" in train(first, fault(3))[0]
     assert not train(first, hosts="v", verify=first / "run/attempt-1-step-2")[0]
@@ -281,7 +283,7 @@ def test_nor_for_its_heirs_though_a_new_doubt_counts(tmp_path):
     assert not ask("resume", moved)["available"] and not ask("resume", tmp_path)["available"]
 
 
-def test_but_a_move_sheds_no_doubt_that_is_not_proved(tmp_path):
+def test_a_move_sheds_no_doubt_that_is_not_proved(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)
     backup = shutil.copytree(first / "run", tmp_path / "backup", symlinks=True)
@@ -295,7 +297,7 @@ def test_but_a_move_sheds_no_doubt_that_is_not_proved(tmp_path):
     assert not ask("resume", moved).get("available")
 
 
-def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
+def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt(start, offer):
     start("first", hosts="one", steps=4)
     assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
     assert offer("heir")["step"] == 6
@@ -304,7 +306,7 @@ def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     assert "another run's lone suspect" in offer("heir", "--accept-doubtful")["doubt"]
 
 
-def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
+def test_a_doubt_that_only_the_first_runs_folder_has_reaches_the_heir(tmp_path, start, offer):
     start("first", steps=4)
     assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
     start("early", hosts="b", steps=4, resume=tmp_path / "first/run/attempt-1-step-2")
@@ -315,7 +317,7 @@ def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
     assert (offer("early")["available"], offer("early")["step"]) == (True, 4)
 
 
-def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, offer):
+def test_a_doubt_reaches_an_heir_whose_first_starts_evidence_was_lost(tmp_path, start, offer):
     start("first", hosts="one", steps=2)
     (heir := tmp_path / "heir").mkdir()
     lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
@@ -326,7 +328,7 @@ def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, o
     assert not offer("heir")["available"]
 
 
-def test_and_the_heir_was_then_moved(tmp_path, start, offer):
+def test_a_doubt_reaches_a_moved_heir_whose_first_starts_evidence_was_lost(tmp_path, start, offer):
     start("first", hosts="one", steps=2)
     (heir := tmp_path / "heir").mkdir()
     lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
@@ -338,7 +340,7 @@ def test_and_the_heir_was_then_moved(tmp_path, start, offer):
     assert not offer("moved")["available"]
 
 
-def test_even_if_each_has_a_service_of_its_own(tmp_path):
+def test_a_doubt_reaches_an_heir_that_has_a_service_of_its_own(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, hosts="one", steps=4)
     heir = train(tmp_path, hosts="a", resume=ask("resume", first)["path"])
@@ -347,7 +349,7 @@ def test_even_if_each_has_a_service_of_its_own(tmp_path):
     assert not ask("resume", tmp_path)["available"]
 
 
-def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
+def test_a_doubt_reaches_the_heirs_of_heirs_until_the_first_run_is_proved(tmp_path):
     first, second, third = (tmp_path / name for name in ("first", "second", "third"))
     for each in first, second, third:
         each.mkdir()
@@ -536,7 +538,7 @@ def test_a_run_that_began_from_anothers_clean_copy_can_be_proved(tmp_path):
     assert train(tmp_path, hosts="v", verify=last)[0] == ""
 
 
-def test_so_can_one_whose_folder_was_moved_since(tmp_path):
+def test_the_heir_of_a_clean_copy_can_be_proved_after_its_folder_was_moved(tmp_path):
     for name in "first", "heir":
         (tmp_path / name).mkdir()
     train(first := tmp_path / "first", steps=2)
@@ -557,7 +559,7 @@ def test_so_can_one_whose_folder_was_moved_since(tmp_path):
     raises=pytest.RaisesExc(AssertionError, match="missing or damaged"),
     reason="the proof does not look past the original for a copy to begin at",
 )
-def test_so_can_a_copy_of_its_folder(tmp_path):
+def test_the_heir_of_a_clean_copy_can_be_proved_in_a_copy_of_its_folder(tmp_path):
     for name in "first", "heir":
         (tmp_path / name).mkdir()
     train(first := tmp_path / "first", steps=2)
@@ -600,7 +602,7 @@ def _late_second_model(rank, coordinator, root, hosts, options):
     return ""
 
 
-def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_path):
+def test_a_run_whose_second_model_joins_just_after_a_proved_checkpoint_can_be_proved(tmp_path):
     def run(hosts, **options):
         return on_ranks(3, _late_second_model, tmp_path, hosts, options)[0]
 

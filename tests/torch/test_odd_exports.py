@@ -11,7 +11,7 @@ import torch
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import exports, weights
+from replayaudit.torch.provenance import exports, weights
 
 
 class Model(torch.nn.Linear):

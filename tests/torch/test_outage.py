@@ -57,7 +57,7 @@ def test_a_job_that_the_audit_has_stopped_waits_for_the_service(job):  # noqa: F
     assert "no node answers" in begins_at(job, 3, REPLAYAUDIT_HOST="new")
 
 
-def test_a_crashed_loop_goes_on_too(tmp_path, service):
+def test_a_crashed_loop_goes_on_without_its_service(tmp_path, service):
     script = LOOP.replace("steps(3)", "steps(int(sys.argv[2]))")
     (tmp_path / "loop.py").write_text(script)
     loop = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)

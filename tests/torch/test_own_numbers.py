@@ -24,6 +24,6 @@ def test_numbers_that_differ_from_the_first_update_on_stop_no_job(tmp_path, how)
     assert (got.error, got.listed_suspects, got.recommended) == ("", set(), 4)
 
 
-def test_one_that_begins_to_differ_later_does(tmp_path):
+def test_a_number_that_begins_to_differ_after_the_first_update_stops_the_job(tmp_path):
     got = run(tmp_path, scales, "late", ranks=2)
     assert got.error.startswith("StoppedError") and got.listed_suspects == {"h0", "h1"}

@@ -13,7 +13,7 @@ from tests.support import patience, ranks
     ("starved_shares", "wall_s"),
     [([], 180), ([0, 0, 0], 180), ([0, 0.75, 0], 720), ([0.5, 0.5, 0.5], 360), ([63 / 64], 1800)],
 )
-def test_it_leaves_out_only_the_longest_wait_for_a_core(monkeypatch, starved_shares, wall_s):
+def test_patience_leaves_out_only_the_longest_wait_for_a_core(monkeypatch, starved_shares, wall_s):
     now_s = 1000
     monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: now_s))
     monkeypatch.setattr(

@@ -43,7 +43,9 @@ def test_a_receive_that_stays_posted_across_a_tally_hangs_no_job(tmp_path: Path)
 
 @like_nccl.needed
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known sums use the job's groups")
-def test_nor_does_one_on_a_group_that_has_the_jobs_sums(tmp_path: Path) -> None:
+def test_a_receive_that_stays_posted_on_the_group_of_the_jobs_sums_hangs_no_job(
+    tmp_path: Path,
+) -> None:
     assert not run(tmp_path, keeps_a_receive_posted, tmp_path / "store", True).error
 
 

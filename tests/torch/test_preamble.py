@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from replayaudit.torch import Audit, Variables
-from replayaudit.torch.checkpoint.preamble import Preamble
+from replayaudit.torch.preamble import Preamble
 from tests.torch.small_jobs import DDP, batch, mlp, run
 
 

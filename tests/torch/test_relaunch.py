@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from replayaudit.torch.checkpoint import relaunch
+from replayaudit.torch.restart import relaunch
 from tests.frameworks.asking_jobs import LOOP
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.torch.test_framework import SCRIPT

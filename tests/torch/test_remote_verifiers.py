@@ -26,7 +26,7 @@ def test_a_script_that_never_imports_the_library_can_write_only_its_proof(tmp_pa
     assert (saved.read_text(), (proof / "proved").read_text()) == (manifest, "new")
 
 
-def test_one_that_has_lost_its_order_does_not_start(tmp_path):
+def test_a_verifier_that_has_lost_its_order_does_not_start(tmp_path):
     ended = write_as_a_verifier(tmp_path / "weights")
     assert ended.returncode == 1 and b"must not train" in ended.stderr
     assert not (tmp_path / "weights").exists()

@@ -155,7 +155,7 @@ def test_only_the_step_with_a_repeated_error_in_its_update_is_not_cleared(
     assert found == {1: "matches", 2: "matches"}
 
 
-def test_so_it_is_for_a_shard_under_tensor_parallelism(tmp_path):
+def test_only_the_step_with_a_repeated_error_in_a_tensor_parallel_update_is_not_cleared(tmp_path):
     found = look_back(tmp_path, "tensor", "aten::sqrt", ranks=2, hosts=["s0", "s1"])
     assert "left another" in found.pop(3)
     assert found == {1: "matches", 2: "matches"}

@@ -24,7 +24,7 @@ from replayaudit.record.spool import Spool
 from replayaudit.replay.doubts import doubts_about
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, FrameworkAudit, SetupError, StoppedError
-from replayaudit.torch.checkpoint import asking
+from replayaudit.torch.restart import asking
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import DOUBTFUL, spooled
@@ -117,7 +117,7 @@ def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(
     assert begins_at(job, 3) == 2
 
 
-def test_nor_does_it_go_on_from_a_faulty_chips_steps_unless_that_is_accepted(job):
+def test_a_restart_does_not_go_on_from_a_faulty_chips_steps_unless_that_is_accepted(job):
     begins_at(job, 7)
     RunFolder(job.root / "out" / "replayaudit").note_doubtful(1, 1)
     refusal = begins_at(job, 7)
@@ -172,7 +172,7 @@ def test_what_lies_under_the_name_of_a_failed_save_is_not_overwritten(tmp_path, 
     assert not mark.with_name(checkpoint.MANIFEST).exists()
 
 
-def test_nor_are_the_older_checkpoints_beside_it(tmp_path, service):
+def test_the_older_checkpoints_beside_a_failed_save_are_not_overwritten(tmp_path, service):
     edits = {"max_steps=STEPS": "max_steps=3", "save_steps=3": "save_steps=1"}
     edits["save_total_limit=1"] = "save_total_limit=None"
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
@@ -218,8 +218,8 @@ def die(owner, name, call):
     ("where", "first"),
     [
         (("replayaudit.torch.checkpoint.foreign", "hash_all", 1), 0),
-        (("replayaudit.reporting", "report_checkpoint", 1), 0),
-        (("replayaudit.torch.checkpoint.restart", "note_failed", 2), 2),
+        (("replayaudit.group.reporting", "report_checkpoint", 1), 0),
+        (("replayaudit.torch.checkpoint.failures", "note_failed", 2), 2),
     ],
     ids=["in the read-back", "before the report", "after the report"],
 )
@@ -233,7 +233,7 @@ def test_a_kill_as_the_first_checkpoint_is_certified_costs_only_time(job, where,
 
 def test_a_trainer_that_is_killed_before_it_reports_its_first_checkpoint(tmp_path, service):
     script = edited(EXAMPLES / "trainer.py", tmp_path, {"max_steps=STEPS": "max_steps=3"})
-    kill = partial(die, "replayaudit.reporting", "report_checkpoint", 1)
+    kill = partial(die, "replayaudit.group.reporting", "report_checkpoint", 1)
     (job := Job(tmp_path, service, script, kill, ranks=1)).train(tmp_path / "out")
     job.prepare = None
     assert job.train(tmp_path / "out")[0].error == ""
@@ -288,7 +288,9 @@ def test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint(job, tmp_pa
     assert other.grades == {"step-6": "tainted"}
 
 
-def test_nor_if_only_the_folder_can_say_that_it_is_doubtful(job, monkeypatch):
+def test_a_new_run_is_tainted_by_a_checkpoint_that_only_its_folder_says_is_doubtful(
+    job, monkeypatch
+):
     begins_at(job, 2)
     RunFolder(job.root / "out" / "replayaudit").note_doubtful(1, 1)
     monkeypatch.setattr("replayaudit.record.marks.find_command", lambda: "false")
@@ -297,7 +299,7 @@ def test_nor_if_only_the_folder_can_say_that_it_is_doubtful(job, monkeypatch):
 
 
 @pytest.mark.parametrize("kind", ["doubtful", "withdrawn"])
-def test_nor_if_its_note_is_about_an_earlier_attempt(job, kind):
+def test_a_new_run_is_tainted_by_a_note_about_an_earlier_attempt_of_its_origin(job, kind):
     """The new run has another service, or none."""
     assert (begins_at(job, 2), begins_at(job, 4)) == (0, 2)
     (notes := job.root / "out" / "replayaudit" / kind).mkdir()
@@ -305,7 +307,7 @@ def test_nor_if_its_note_is_about_an_earlier_attempt(job, kind):
     assert taints(job.root / "out" / "step-4", RunFolder(job.root / "new"), "", accepts=True)
 
 
-def test_nor_one_that_comes_after_it_has_begun(job, tmp_path):
+def test_a_new_run_gets_a_mark_that_its_origin_got_after_it_had_begun(job, tmp_path):
     (new := tmp_path / "new").mkdir()
     other = Job(new, job.service, job.script, ranks=1)
     origin = str(job.root / "out" / "step-4")
@@ -317,7 +319,7 @@ def test_nor_one_that_comes_after_it_has_begun(job, tmp_path):
     assert begins_at(other, 9, **DOUBTFUL) == 8
 
 
-def test_nor_if_its_service_is_silent(job, tmp_path):
+def test_a_new_run_does_not_lose_its_origins_mark_if_its_service_is_silent(job, tmp_path):
     begins_at(job, 4)
     dissent(job, job.root / "out" / "replayaudit", 3)
     (new := tmp_path / "new").mkdir()
@@ -332,7 +334,7 @@ def silence_the_service():
     import_module("replayaudit.record.marks").find_command = lambda: "false"
 
 
-def test_nor_does_a_run_whose_folder_was_moved(job):
+def test_a_moved_run_does_not_lose_the_mark_on_its_checkpoint(job):
     begins_at(job, 4)
     dissent(job, job.root / "out" / "replayaudit", 3)
     (moved := job.root / "moved").mkdir()
@@ -350,7 +352,7 @@ def begin_from_a_withdrawn_checkpoint(rank, coordinator, root):
         train_with_kept_gradients(rank, root / "new", 4, False, root / "old/attempt-1-step-3")
 
 
-def test_nor_does_a_loop_of_ones_own(tmp_path):
+def test_a_loop_of_ones_own_does_not_lose_the_mark_on_a_withdrawn_checkpoint(tmp_path):
     on_ranks(1, begin_from_a_withdrawn_checkpoint, tmp_path)
 
 
@@ -579,7 +581,7 @@ def test_a_restart_goes_on_with_the_phase_that_the_job_was_in(tmp_path, way):
     assert on_ranks(1, restart_in_a_second_phase, tmp_path, way) == [True]
 
 
-def test_or_a_further_optimizer_for_it_is_refused(tmp_path):
+def test_an_optimizer_for_a_second_phase_that_the_audit_was_not_given_is_refused(tmp_path):
     [error] = on_ranks(1, restart_in_a_second_phase, tmp_path, "another optimizer")
     assert "the audit was not given" in str(error)
 
@@ -594,7 +596,9 @@ def a_last_layer_of_zeros(me, saved):
 
 
 @pytest.mark.parametrize("saved", [False, True])
-def test_even_if_its_state_begins_as_zeros(tmp_path, saved):
+def test_an_optimizer_that_the_audit_was_not_given_is_refused_though_its_state_begins_as_zeros(
+    tmp_path, saved
+):
     error = run(tmp_path, a_last_layer_of_zeros, saved, ranks=1).error
     assert error == "" if saved else "the audit was not given" in error
 
@@ -637,7 +641,7 @@ def restart_with_a_further_optimizer(rank, coordinator, root):
     return [w for w in ways if train(w, None) != train(w, root / w / "attempt-1-step-2")]
 
 
-def test_but_not_one_that_a_restart_gets_right(tmp_path):
+def test_a_further_optimizer_that_a_restart_gets_right_is_not_refused(tmp_path):
     assert on_ranks(1, restart_with_a_further_optimizer, tmp_path) == [[]]
 
 
@@ -690,11 +694,11 @@ def test_a_restart_has_the_jobs_generators_and_modes(tmp_path, way):
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
 
 
-def test_and_the_state_of_a_hook_on_a_weights_accumulator(tmp_path):
+def test_a_restart_has_the_state_of_a_hook_on_a_weights_accumulator(tmp_path):
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, "a hook with state") == [True]
 
 
-def test_also_if_it_runs_after_the_accumulator(tmp_path):
+def test_a_restart_has_the_state_of_a_hook_that_runs_after_the_accumulator(tmp_path):
     way = "a later hook with a buffer"
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
 

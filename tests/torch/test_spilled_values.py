@@ -32,7 +32,7 @@ def multiplies_infinity(me):
         optimizer.zero_grad()
 
 
-def test_it_stops_no_job_and_names_nobody(tmp_path):
+def test_an_infinity_that_spills_into_other_rows_stops_no_job_and_names_nobody(tmp_path):
     if not spills(torch.bfloat16):
         pytest.skip("this kernel keeps the rows apart")
     ended = run(tmp_path, multiplies_infinity)

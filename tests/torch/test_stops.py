@@ -86,7 +86,7 @@ def status(page):
     return json.load(urllib.request.urlopen(urllib.request.Request(*call)))["runs"][0]
 
 
-def test_on_one_host_they_give_the_alarm_and_name_nobody(tmp_path):
+def test_faults_on_one_host_give_the_alarm_and_name_nobody(tmp_path):
     last = stop(tmp_path, "own loop", REPLAYAUDIT_HOST="only")
     assert "at step 5" in last and "Nobody is named" in last and "Faulty chip" not in last
     assert re.search(r"Suspects: .*only/cpu1", last)

@@ -145,7 +145,7 @@ def test_a_one_off_in_the_update_of_a_script_with_idle_threads_is_named(tmp_path
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread's write looks the same")
-def test_so_is_one_beside_a_thread_that_runs_meanwhile(tmp_path):
+def test_a_one_off_in_the_update_is_named_beside_a_thread_that_runs_meanwhile(tmp_path):
     assert run(tmp_path, threaded_update, "replicas", "busy", "once").named == {"h1"}
 
 

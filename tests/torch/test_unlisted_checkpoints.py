@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from replayaudit.evidence_pb2 import Grade, Lineage
-from replayaudit.torch.checkpoint import asking, vetting
+from replayaudit.torch.restart import asking, vetting
 
 
 @pytest.mark.parametrize("answers", [True, False])

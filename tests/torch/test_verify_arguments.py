@@ -179,12 +179,12 @@ def test_a_verifier_whose_own_update_is_wrong_withdraws_nothing(run):
     assert "does not repeat its own step 3" in run.verify("update") and not run.is_withdrawn()
 
 
-def test_but_its_error_excuses_no_wrong_gradient_of_that_step(run):
+def test_a_verifiers_wrong_update_excuses_no_wrong_gradient_of_that_step(run):
     run.train("mean")
     assert "from step 3 are withdrawn" in run.verify("update")
 
 
-def test_after_an_edit_of_the_script_it_says_what_to_verify_first(run):
+def test_after_an_edit_of_the_script_a_verifier_says_what_to_verify_first(run):
     run.train(steps=2)
     (run.root / "train.py").write_text("the second version")
     run.train(resume=str(run.root / "run/attempt-1-step-2"))

@@ -122,7 +122,7 @@ def test_a_script_that_sets_a_layer_at_each_start_is_proved_from_step_0(tmp_path
     assert run.outcome() == ([2, 4], [])
 
 
-def test_it_first_proves_the_restart_on_its_way(tmp_path, service):
+def test_a_proof_first_proves_the_restart_on_its_way(tmp_path, service):
     on_ranks(RANKS, script, tmp_path, ["unsaved state"], "", "", 4)
     service.catch_up(tmp_path / "spools")
     run = Run(tmp_path, service, "unsaved state")
@@ -159,7 +159,7 @@ def test_a_wrong_sum_after_a_copy_withdraws_at_once_and_costs_one_more_try(tmp_p
     assert run.outcome() == ([4, 6], [8])
 
 
-def test_it_stays_withdrawn_if_no_earlier_start_can_be_tried(tmp_path, service):
+def test_a_checkpoint_stays_withdrawn_if_no_earlier_start_can_be_tried(tmp_path, service):
     run = Run(tmp_path, service, fault="sum")
     assert run.verify(6) == ["proved"]
     shutil.rmtree(tmp_path / "run/trails/attempt-1-step-2")

@@ -152,7 +152,7 @@ def test_a_checkpoint_is_withdrawn_if_its_wrong_extra_shows_only_later(tmp_path,
     assert "no checkpoint after step 0" in service.resume(tmp_path.name).stderr
 
 
-def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):
+def test_a_script_whose_extra_shows_only_later_is_proved_if_no_chip_errs(tmp_path, service):
     ends, clean = train_and_verify(tmp_path, service, "", 2, 4)
     assert ends == ["proved", "proved"]
     assert sorted(clean) == ["attempt-1-step-2-verified", "attempt-1-step-4-verified"]

@@ -7,7 +7,7 @@ import torch
 
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.record.checkpoint import read_lineage
-from replayaudit.torch.checkpoint.exports import NOTE
+from replayaudit.torch.checkpoint.ownership import WEIGHTS_NOTE
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 
 
@@ -32,7 +32,7 @@ def exports_each_step(me, root):
 @pytest.mark.parametrize("on_error", ["stop", "repair"])
 def test_only_the_export_of_a_wrong_update_is_tainted(tmp_path, on_error):
     assert run(tmp_path, exports_each_step, tmp_path, on_error=on_error).named == {"h0"}
-    noted = [read_lineage(tmp_path / f"export-{step}" / NOTE) for step in (2, 3)]
+    noted = [read_lineage(tmp_path / f"export-{step}" / WEIGHTS_NOTE) for step in (2, 3)]
     assert [(each.step, each.grade) for each in noted] == [(2, Grade.screened), (3, Grade.tainted)]
 
 

@@ -119,7 +119,7 @@ export function resume(run) {
   const c = run.resume;
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)))
-    .concat(run.stale ? [h("p.warn", "⚠ Stale: the node has no recent look at this run's storage, so do not rely on this.")] : []);
+    .concat(run.stale ? [h("p.warn", `⚠ Stale: ${run.unread || "the node has no recent look at this run's storage"}, so do not rely on this.`)] : []);
   if (!c) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved || run.lacks ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
@@ -165,7 +165,8 @@ export function evidence(v) {
 export function cases(run, verdicts) {
   const undecided = (title) => (c) => h("article",
     h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
-    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`, c.lone_suspect && `. Host ${c.lone_suspect} ${c.repaired ? "has since been repaired" : "is not named, but is best left out"}.`));
+    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`,
+      c.likely_host && `. The likely cause is host ${c.likely_host}, which was found faulty and has since been repaired.`, c.lone_suspect && `. Host ${c.lone_suspect} ${c.repaired ? "has since been repaired" : "is not named, but is best left out"}.`));
   const total = verdicts.length + run.unresolved.length + run.open.length;
   const articles = [...verdicts.slice(0, CASES_SHOWN).map(evidence), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");

@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// Record is one line of a history. docs/drills.md says which kinds have which fields.
+// Record is one line of a history. scenarios/README.md says which kinds have which fields.
 type Record struct {
 	T    float64 `json:"t"`
 	Kind string  `json:"kind"`

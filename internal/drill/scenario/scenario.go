@@ -1,4 +1,4 @@
-// Package scenario reads and validates a drill's scenario file. docs/drills.md describes every key.
+// Package scenario reads and validates a drill's scenario file. scenarios/README.md describes every key.
 //
 // scenario.go has the top level, and run.go, corruption.go and event.go each have one kind of table.
 // target.go parses the names of machines.
@@ -71,7 +71,7 @@ func Load(path string) (*Scenario, error) {
 	}
 	s, err := Parse(string(text))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w\ndocs/drills.md lists the keys and their values", path, err)
+		return nil, fmt.Errorf("%s: %w\nscenarios/README.md lists the keys and their values", path, err)
 	}
 	setDefault(&s.Name, strings.TrimSuffix(filepath.Base(path), ".toml"))
 	return s, nil

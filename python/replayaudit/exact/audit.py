@@ -9,13 +9,12 @@ import logging
 import os
 from pathlib import Path
 
-from replayaudit import reporting
 from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
 from replayaudit.exact.stepping import Stepper
 from replayaudit.exact.world import ExactWorld, data_has_changed, share_state
-from replayaudit.group import admission, rendezvous
+from replayaudit.group import admission, rendezvous, reporting
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
@@ -57,7 +56,7 @@ class Audit:
             but only in a folder without checkpoints, or if `REPLAYAUDIT_RESUME` is "from-scratch".
             That word may also stand in place of the path.
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
-            or a checkpoint. docs/drills.md lists them.
+            or a checkpoint. scenarios/README.md lists them.
 
     Raises:
         ValueError: If `resume` is damaged, unaudited or of another model, or if this host could not
@@ -73,7 +72,7 @@ class Audit:
         observer: Observer = lambda _kind, _fields: None,
     ) -> None:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
-        refuse_urls(resume=resume)
+        refuse_urls(folder=settings.folder, resume=resume)
         folder = RunFolder(settings.folder)
         self._key, self._secret = folder.key(), folder.secret()
         check_set_up(settings, chip)

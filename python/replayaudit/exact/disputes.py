@@ -12,11 +12,11 @@ from itertools import compress
 
 import numpy as np
 
-from replayaudit import reporting
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Point, Work
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
+from replayaudit.group import reporting
 from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup, Update
 from replayaudit.record import checkpoint
 from replayaudit.replay.doubts import open_doubt, widest

@@ -11,13 +11,13 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from replayaudit import reporting
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Checkpoint, Chip, File
 from replayaudit.exact.disputes import ExactInquest
 from replayaudit.exact.world import ExactWorld
+from replayaudit.group import lifts, reporting
 from replayaudit.job import Array
-from replayaudit.record import checkpoint, lifts
+from replayaudit.record import checkpoint
 
 #: How often one state is written again. After that the storage is the likely cause.
 MAX_REWRITES = 2

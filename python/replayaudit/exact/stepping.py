@@ -1,4 +1,4 @@
-"""Runs one audited step of an exact job. See docs/protocol.md.
+"""Runs one audited step of an exact job. See proto/README.md.
 
 A healthy step computes its gradient, exchanges it, and computes the next state. One tally then
 covers all of that, and the next state is committed. If the tally fails, the job goes back to the
@@ -11,13 +11,12 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from replayaudit import reporting
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade
 from replayaudit.exact import saving
 from replayaudit.exact.disputes import ExactInquest, own_alarm, with_sum_checked
 from replayaudit.exact.world import ExactWorld
-from replayaudit.group import rendezvous
+from replayaudit.group import rendezvous, reporting
 from replayaudit.group.world import StorageError
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError

@@ -19,9 +19,10 @@ from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
 from replayaudit.record import marks
-from replayaudit.record.files import is_there, same_place
+from replayaudit.record.files import same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
+from replayaudit.storage import Url
 
 #: The most named chips that a message lists.
 MAX_LISTED = 16
@@ -163,7 +164,7 @@ def _repaired_suspects(machines: Sequence[dict[str, Any]], run: str) -> dict[str
 def _named_by_former_service(world: World) -> set[str]:
     """A shared service knows nothing of the chips that a run convicted while it had its own."""
     convicted, folder = set(_in_job(world, world.folder.convicted())), world.folder.path.absolute()
-    if not (convicted and is_there(embedded.spools_of(folder))):
+    if not (convicted and world.folder.has_own_service()):
         return set()
     answer = _ask(str(folder))
     verdicts = [v for each in answer.get("machines", []) for v in each["verdicts"]]
@@ -188,7 +189,8 @@ def shared_service(settings: Settings, spool: Spool) -> str:
 
 def _own_service(settings: Settings) -> str:
     """The folder that leads to the job's embedded service, or "" if it has none."""
-    folder = settings.folder.absolute()
+    if isinstance(folder := settings.folder.absolute(), Url):
+        return ""
     return str(folder) if embedded.spools_of(folder) in settings.spool.parents else ""
 
 

@@ -1,9 +1,7 @@
 """What a job writes to disk: evidence for the service, and checkpoints.
 
 1. spool.py: the queue on each host's own disk, from which an agent sends evidence to the service.
-2. reporting.py: the reports on progress and checkpoints that go into it. lifts.py adds to them
-   where the job stood when it heard that a halt was lifted.
-3. folder/: the run's shared folder, including which old checkpoints to delete.
-4. checkpoint.py: the manifest of every checkpoint, and the files of an exact job's.
-5. files.py and formats.py: atomic writes, and the version numbers of these formats.
+2. folder/: the run's shared folder, including which old checkpoints to delete.
+3. checkpoint.py: the manifest of every checkpoint, and the files of an exact job's.
+4. files.py and formats.py: atomic writes, and the version numbers of these formats.
 """

@@ -1,6 +1,6 @@
 """Test workloads that stand in for a real training job, and fault injectors for their chips.
 
-Drills, campaigns and benchmarks run them. The library never imports them. See docs/drills.md.
+Drills, campaigns and benchmarks run them. The library never imports them. See scenarios/README.md.
 
 - Starting a job: __main__.py, config.py and worker.py. local.py runs one in threads.
 - The exact workload, a small autoencoder that is also a full example of `replayaudit.Job`:

@@ -1,4 +1,4 @@
-"""Starts one host of the stand-in trainer. See docs/drills.md."""
+"""Starts one host of the stand-in trainer. See scenarios/README.md."""
 
 import argparse
 import faulthandler

@@ -130,7 +130,7 @@ class _Round:
 
 
 class TorchInjector:
-    """Follows the plan of docs/drills.md. `emit` gets the fields of each `injected` line.
+    """Follows the plan of scenarios/README.md. `emit` gets the fields of each `injected` line.
 
     `optimizer` tells it which buffers are weights and optimizer state.
     """

@@ -32,13 +32,13 @@ _ON_ERROR: dict[str, Literal["stop", "continue", "repair"]] = {
     "repair": "repair",
 }
 
-#: One line of what a worker prints; see docs/drills.md.
+#: One line of what a worker prints; see scenarios/README.md.
 Line = dict[str, Any]
 
 
 @dataclass(frozen=True, kw_only=True)
 class Host:
-    """Where and how this host takes part; see docs/drills.md."""
+    """Where and how this host takes part; see scenarios/README.md."""
 
     name: str
     slot: int

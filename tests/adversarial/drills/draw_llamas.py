@@ -1,4 +1,4 @@
-"""Draws hostile Llama drills, and says which findings the limits in docs/pytorch.md allow."""
+"""Draws hostile Llama drills, and says which findings the limits in docs/faults.md allow."""
 
 import random
 
@@ -230,7 +230,7 @@ def expect_suspects(drawn, record):
 
 
 def excuses(drawn, outcome):
-    """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
+    """The limits in docs/faults.md. A chip is excused only if each of its injections is."""
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for _, verdict in record.verdicts().values():
         own = (fault for fault in record.injected if fault["chip"] == verdict["chip"])

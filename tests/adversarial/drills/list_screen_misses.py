@@ -2,7 +2,7 @@
 
     python -m tests.adversarial.drills.list_screen_misses HISTORY.jsonl...
 
-The history checker holds only `clean` to that. A line here is a broken promise if docs/pytorch.md
+The history checker holds only `clean` to that. A line here is a broken promise if docs/faults.md
 says that the error is seen in any bit, or if it is above the screen's tolerance.
 """
 

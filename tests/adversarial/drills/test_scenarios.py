@@ -13,7 +13,7 @@ def each_in(folder):
 
 
 @each_in("scenarios")
-def test_scenario(check_drill, path):
+def test_a_scenario_keeps_its_promises(check_drill, path):
     check_drill(path.read_text())
 
 
@@ -28,5 +28,5 @@ def suspected_at_rest(_scenario, outcome):
 
 
 @each_in("llama-scenarios")
-def test_llama_scenario(check_drill, path):
+def test_a_llama_scenario_keeps_its_promises(check_drill, path):
     check_drill(path.read_text(), suspected_at_rest)

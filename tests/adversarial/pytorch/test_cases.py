@@ -3,6 +3,7 @@
 import pytest
 import torch
 
+from replayaudit.torch import internals
 from tests.adversarial.pytorch.cases import CASES
 from tests.adversarial.pytorch.isolation import isolated
 from tests.adversarial.pytorch.runs import Run, serving
@@ -13,6 +14,7 @@ MAX_DRAWS = 12
 def play(name, folder, seed):
     """Returns the promises that broke, and a record of what happened."""
     torch.optim.SGD([torch.zeros(1)])  # its imports are slow, so do them before the forks
+    internals.replaced_kernels()  # and so is this
     for draw in range(MAX_DRAWS):
         job, root = CASES[name](), folder / f"draw-{draw}"
         # A service of its own, as a chip that is named in one run is no witness in another.
@@ -28,6 +30,6 @@ def play(name, folder, seed):
 
 @pytest.mark.seeds(short="0", long="0")
 @pytest.mark.parametrize("name", sorted(CASES))
-def test_case(request, tmp_path, name, seed):
+def test_each_case_keeps_its_promises(request, tmp_path, name, seed):
     broken, record = isolated(play, name, tmp_path, seed)
     assert not broken, f"{broken}\n{record}"

@@ -296,5 +296,5 @@ def compiled_with_nothing_to_do(x):
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_script(name):
+def test_an_odd_script_keeps_its_bits_and_raises_no_alarm(name):
     assert problems_with([SCRIPTS[name]], must_run=True) == []

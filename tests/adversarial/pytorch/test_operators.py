@@ -82,7 +82,7 @@ def works_of(info):
 
 
 @pytest.mark.parametrize("name", INFOS)
-def test_operator(name):
+def test_an_operator_keeps_its_bits_and_raises_no_alarm(name):
     assert problems_with(works_of(INFOS[name])) == []
 
 

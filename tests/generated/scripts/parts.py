@@ -22,7 +22,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 OUTPUT, OPTIONS = Path(sys.argv[1]), json.loads(sys.argv[2])
 RANK, RANKS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
 STEPS, BATCH, WORDS, WIDTH = 12, 2, 64, 16
-CHECKPOINTS = "checkpoint-*", "saves/*.ckpt", "global_step*", "attempt-*-step-[1-9]*"
+CHECKPOINTS = "checkpoint-*", "saves/*.ckpt", "global_step*"
 
 
 def texts(count: int, seed: int) -> torch.Tensor:
@@ -30,6 +30,11 @@ def texts(count: int, seed: int) -> torch.Tensor:
 
 
 TRAINING, HELD_OUT = texts(4 * BATCH * RANKS * OPTIONS["accumulate"], 1), texts(BATCH * RANKS, 2)
+
+
+def _has_reported_a_step() -> bool:
+    """The audit's own checkpoint is written in the background, long after its folder appears."""
+    return any(each.read_text().split()[1] != "0" for each in OUTPUT.glob("reported"))
 
 
 def note_step(step: int, weights: Iterable[torch.Tensor]) -> None:
@@ -42,7 +47,7 @@ def note_step(step: int, weights: Iterable[torch.Tensor]) -> None:
     draws = hashlib.sha256(torch.get_rng_state().numpy().tobytes())
     print(f"\nSTEP {step} {bits.hexdigest()}\nDRAWS {step} {draws.hexdigest()}", flush=True)
     is_due = RANK == RANKS - 1 and step >= int(os.environ.get("KILL_AFTER", step + 1))
-    is_due &= any(any(OUTPUT.glob(each)) for each in CHECKPOINTS)
+    is_due &= any(any(OUTPUT.glob(each)) for each in CHECKPOINTS) or _has_reported_a_step()
     if "KILL_AFTER" in os.environ and RANKS > 1:
         dist.barrier()  # Otherwise it might see a save that another rank has only just begun.
     if is_due:

@@ -1,46 +1,6 @@
-"""The run's folder, on storage that every host sees. It holds all that must survive a restart.
+"""The run's folder, on a file system or an object store. It holds all that must outlast a job.
 
-attempt-A-step-S/   checkpoints
-attempts/           one file for each attempt, so that no number is used twice; notes of its ledger
-launches/           the chips of each start of the job, and the last sample that they passed
-launches/newest     the newest start's attempt, and the first one of the training it went on with
-launches/shared-service   is there if any start had a service that was not the run's own
-launches/refused    the hosts of convicted chips that the service did not list, for `supervise`
-begun-from/         the checkpoints and clean copies that other runs began from, which are kept
-convicted           the chips that the run's inquests have convicted
-repairs             the verdicts whose chips the service has said are repaired
-repaired-after      for each of those chips, the last attempt before the run heard of its repair
-reported            the last checkpoint that every host has reported
-ended               why the job ended, if some ranks may not have heard
-failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
-misses/             one empty file for each error that the self-check passed, which stops retention
-withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
-doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
-dissents/           notes from withdrawn/ that the service has heard of, kept for other runs'
-pruned/             a note of each clean copy that was pruned, as other runs need its proof
-refuted/            for those too, the checkpoints whose contents a verifier differs from
-suspect-hosts       the hosts that were a case's lone suspect, and have not been repaired since
-suspected-until     for each host that any case suspected, the last step that then has every check
-repaired-suspects   the suspicions that the service has said are repaired
-open-claims/        disputed claims whose cases are not yet decided
-evidence/           the calls that chips were convicted for
-spools/             evidence that did not fit in a host's own spool
-inputs/, scripts-spool   what a verifier needs in order to start as the run did
-verifying           the path of the checkpoint that `replayaudit verify` is proving
-moves/              the hosts that have reported a checkpoint's move in mid-step
-saves-in            the folders for a framework's checkpoints, which tell experiments apart
-scheduled-as.json   the job that last got in, as its scheduler knows it, and which training it had
-counted-buffers.json  the buffers that a loop's first gradient changed
-first-rates.json    a loop's learning rates as its step 0 began
-origin, origin.report   the checkpoint that a framework's run began from, and its certificate
-inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
-origins/            each such checkpoint, for later starts and for the runs that begin from this one
-resumed-from        the other folder whose attempts this run's descend from
-former-runs/        the runs that this folder was before it was moved, copied or renamed
-refused-run.json    a copy of run.json, while the secret does not fit that
-key, secret         random bytes, which are made once for the run
-
-Each module of this package has one subject of `RunFolder`.
+tests/folders/README.md specifies its files. Each module here has one subject of `RunFolder`.
 A method that cannot read what it needs raises OSError, unless it says what it assumes instead.
 """
 
@@ -65,6 +25,7 @@ from replayaudit.record.folder.lineages import (
 )
 from replayaudit.record.folder.retention import Retention
 from replayaudit.record.folder.services import Services
+from replayaudit.storage import Place
 
 __all__ = [
     "MAX_ORIGINS",
@@ -87,7 +48,7 @@ class RunFolder(Retention, Doubts, Services):
     `secret`. The audit uses the other methods.
 
     Args:
-        path: `Settings.folder`. It is created if it does not exist.
+        path: `Settings.folder`, a path or an s3:// URL. It is created if it does not exist.
     """
 
     def note_end(self, group: bytes, why: bytes) -> None:
@@ -124,11 +85,11 @@ class RunFolder(Retention, Doubts, Services):
     def note_saves_in(self, places: set[str]) -> None:
         write_checked(self.path / "saves-in", json.dumps(sorted(places)).encode())
 
-    def overflow_spool(self, host: str) -> Path:
-        """Where a host's evidence goes when its own spool is full."""
-        return self._spools / quote(host, safe="")
+    def overflow_spool(self, host: str) -> Path | None:
+        """Where a host's evidence goes when its own spool is full. A store has no such place."""
+        return self._spools / quote(host, safe="") if isinstance(self._spools, Path) else None
 
-    def has_replaced(self, path: Path) -> bool:
+    def has_replaced(self, path: Place) -> bool:
         """Whether a checkpoint of this folder is gone, and a later attempt has written one."""
         name = re.fullmatch(r"attempt-(\d+)-step-\d+", path.name)
         if not name or is_there(path) or not same_place(path.parent, self.path):

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import os
 import re
 import time
 from collections.abc import Iterable
@@ -20,13 +19,20 @@ from replayaudit.record.checkpoint import (
 )
 from replayaudit.record.files import (
     files_in,
+    is_file,
     is_there,
+    make_folder,
+    names_in,
     read_checked,
+    read_file,
+    stat_of,
+    touch,
     write_checked,
     write_file,
 )
 from replayaudit.record.folder.lineages import CHIP_ID_BYTES, attempts_of, split_ids
 from replayaudit.record.upkeep import Upkeep
+from replayaudit.storage import Place, place_of
 
 _UNKNOWN_SERVICE = "?"
 _READERS = 32
@@ -55,17 +61,12 @@ class Launch:
 
 
 class Attempts:
-    def __init__(self, path: Path | str) -> None:
-        self.path = Path(path).resolve()
+    def __init__(self, path: Place | str) -> None:
+        self.path = place_of(path).resolve()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
         self._spools, self._launches = self.path / "spools", self.path / "launches"
-        there: list[str] = []
-        # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
-        with contextlib.suppress(OSError):
-            there = os.listdir(self.path)
-        for each in (self._attempts, self._open, self._spools, self._launches):
-            if each.name not in there:  # Thousands of ranks would queue for the folder's lock.
-                each.mkdir(parents=True, exist_ok=True)
+        if isinstance(self.path, Path):
+            self._make_folders()
         self._shared_service, self._plain, self._history = "", False, ""
         self.upkeep = Upkeep(self.path)
 
@@ -104,22 +105,12 @@ class Attempts:
     def began_s(self, attempt: int) -> float:
         """When an attempt began, or 0 if that was not in this folder."""
         try:
-            return (self._attempts / str(attempt)).stat().st_mtime
+            return stat_of(self._attempts / str(attempt)).modified_s
         except FileNotFoundError:
             return 0.0
 
     def has_begun(self) -> bool:
         return bool(self._taken())
-
-    def predates(self, path: Path) -> bool:
-        """Whether this is, or holds, a file that was written before the run's first attempt."""
-        with contextlib.suppress(FileNotFoundError):
-            firsts = [(self._attempts / str(min(taken))).stat()] if (taken := self._taken()) else []
-            files = (each.stat() for each in (path, *files_in(path)) if each.is_file())
-            return not path.is_symlink() and any(
-                file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts
-            )
-        return False
 
     def note_one_host(self, attempt: int) -> None:
         """Records that an attempt runs on one host, which can earn no more than `screened`."""
@@ -147,30 +138,34 @@ class Attempts:
 
         `history` is that of its ledger, if it has just said so.
         """
-        if not is_there(note := self._launches / "shared-service"):
+        if not is_file(note := self._launches / "shared-service"):
             write_file(note, b"")
         self._shared_service, self._plain, self._history = addresses, plain, history
 
     def note_ledger(self, attempt: int, history: str) -> None:
         """Notes which ledger hears of an attempt, since no other can answer for its checkpoints."""
         with contextlib.suppress(OSError):  # The next checkpoint tries again, and so do agents.
-            if history.isalnum() and is_there(self._attempts / f"{attempt}.shared"):
-                (self._attempts / f"{attempt}.ledger-{history}").touch()
+            if history.isalnum() and is_file(self._attempts / f"{attempt}.shared"):
+                touch(self._attempts / f"{attempt}.ledger-{history}")
 
     def had_plain_service(self, attempt: int) -> bool:
         """Whether an attempt's shared service is known to have had no TLS."""
-        return is_there(self._attempts / f"{attempt}.plain")
+        return is_file(self._attempts / f"{attempt}.plain")
 
     def service_of(self, attempt: int) -> str:
         """The addresses of an attempt's service, this folder for the run's own, or else ""."""
-        if is_there(note := self._attempts / f"{attempt}.shared"):
-            return note.read_text(errors="replace").removeprefix(_UNKNOWN_SERVICE)
+        if is_file(note := self._attempts / f"{attempt}.shared"):
+            return read_file(note).decode(errors="replace").removeprefix(_UNKNOWN_SERVICE)
         return str(self.path) if self.had_other_service(attempt, shared=True) else ""
 
     def had_other_service(self, attempt: int, shared: bool) -> bool:
         """Whether an attempt had the run's own service, if this one is `shared`, or the reverse."""
-        had_shared = is_there(self._attempts / f"{attempt}.shared")
-        return had_shared != shared and is_there(self.path / "service" / "spools")
+        had_shared = is_file(self._attempts / f"{attempt}.shared")
+        return had_shared != shared and self.has_own_service()
+
+    def has_own_service(self) -> bool:
+        """Whether a job has started one here. That takes a file system."""
+        return isinstance(self.path, Path) and is_there(self.path / "service" / "spools")
 
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""
@@ -212,18 +207,27 @@ class Attempts:
         return [launch for launch in launches if launch.first_attempt <= last_attempt]
 
     def data_order(self, attempt: int) -> str:
-        return (self._attempts / str(attempt)).read_text()
+        return read_file(self._attempts / str(attempt)).decode()
 
     def data_orders(self, first_attempt: int) -> set[str]:
         return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
 
-    def checkpoint_path(self, attempt: int, step: int) -> Path:
+    def checkpoint_path(self, attempt: int, step: int) -> Place:
         return self.path / f"attempt-{attempt}-step-{step}"
 
     def checkpoints(self) -> list[tuple[int, int]]:
         """The attempt and step of each, oldest first."""
-        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
+        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in names_in(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
+
+    def _make_folders(self) -> None:
+        there: list[str] = []
+        # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
+        with contextlib.suppress(OSError):
+            there = names_in(self.path)
+        for each in (self._attempts, self._open, self._spools, self._launches):
+            if each.name not in there:  # Thousands of ranks would queue for the folder's lock.
+                make_folder(each, parents=True)
 
     def _unheard_by_a_shared_service(self) -> set[int]:
         """The attempts that had the run's own service, if the newest has a shared one."""
@@ -233,25 +237,25 @@ class Attempts:
         return {each for each in taken if self.had_other_service(each, shared=True)}
 
     def _had_one_host(self, attempt: int) -> bool:
-        return is_there(self._attempts / f"{attempt}.one-host")
+        return is_file(self._attempts / f"{attempt}.one-host")
 
     def _stamp(self) -> bytes:
         """When the first attempt's file came to be here. No copy can keep that time."""
         taken = self._taken()
-        return b"%d" % (self._attempts / str(min(taken))).stat().st_ctime_ns if taken else b""
+        return stat_of(self._attempts / str(min(taken))).stamp.encode() if taken else b""
 
     def _taken(self) -> list[int]:
-        return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
+        return [int(name) for name in names_in(self._attempts) if name.isdigit()]
 
     def _first_attempts(self, note: str = "chips") -> set[int]:
         """Those of the launches that have such a note."""
         return {int(path.stem) for path in files_in(self._launches, f"*.{note}")}
 
 
-def written_on_one_host(path: Path) -> bool:
+def written_on_one_host(path: Place) -> bool:
     """An earlier release's manifest does not say, but the folder that it lies in does."""
     noted = path.parent / "attempts" / f"{read_lineage(path).attempt}.one-host"
-    return bool(read_manifest(path).get("hosts", 1 if is_there(noted) else 0) == 1)
+    return bool(read_manifest(path).get("hosts", 1 if is_file(noted) else 0) == 1)
 
 
 def _clock() -> int:

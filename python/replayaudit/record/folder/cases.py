@@ -5,7 +5,6 @@ import errno
 import json
 import logging
 from collections.abc import Collection, Mapping, Sequence
-from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -17,12 +16,16 @@ from replayaudit.evidence_pb2 import (
 from replayaudit.record import formats
 from replayaudit.record.files import (
     ABSENT,
+    delete_file,
     files_in,
     read_checked,
+    read_file,
+    stat_of,
     write_checked,
     write_file,
 )
 from replayaudit.record.folder.attempts import Attempts, joined
+from replayaudit.storage import Place, Url
 
 MAX_OPEN_CLAIMS = 1024
 
@@ -44,7 +47,8 @@ class Cases(Attempts):
 
     def convicted_by_s(self) -> float:
         """A time that is no earlier than any of those convictions."""
-        return (self.path / "convicted").stat().st_mtime
+        rounding_s = 1 if isinstance(self.path, Url) else 0
+        return stat_of(self.path / "convicted").modified_s + rounding_s
 
     def note_convicted(self, serials: Collection[str]) -> None:
         try:
@@ -56,7 +60,7 @@ class Cases(Attempts):
         """Tells `supervise` where convicted chips are, by serial, since its service cannot."""
         path, known = self._launches / "refused", {}
         with contextlib.suppress(OSError, ValueError):
-            known = json.loads(path.read_bytes())
+            known = json.loads(read_file(path))
         with contextlib.suppress(OSError):  # The job is then refused again.
             write_file(path, json.dumps({**known, **hosts}).encode())
 
@@ -127,13 +131,13 @@ class Cases(Attempts):
         """Deletes what `keep_open` saved, and the evidence that goes with it."""
         for path in self.evidence_path(claim), self._claim_path(claim):
             with contextlib.suppress(OSError):
-                path.unlink()
+                delete_file(path)
 
-    def evidence_path(self, claim: Claim) -> Path:
+    def evidence_path(self, claim: Claim) -> Place:
         """Where a PyTorch job may keep the call that an open claim is about."""
         return self._claim_path(claim).with_suffix(".call")
 
-    def convicted_call_path(self, work: Work) -> Path:
+    def convicted_call_path(self, work: Work) -> Place:
         """Where a PyTorch job keeps a call that a chip was convicted for. `export` looks there."""
         return self.path / "evidence" / f"{work.attempt}-{work.step}-{work.inputs}.call"
 
@@ -141,7 +145,7 @@ class Cases(Attempts):
         claims = []
         for path in files_in(self._open, "[0-9]*.claim")[::-1][:MAX_OPEN_CLAIMS]:
             with contextlib.suppress(*ABSENT):
-                body, name = path.read_bytes(), path.stem.partition("-")[2]
+                body, name = read_file(path), path.stem.partition("-")[2]
                 if name == digest(formats.CLAIMS, body).hex():
                     claims.append(Claim.FromString(body))
                 elif not _is_of_another_format(name, body):
@@ -174,7 +178,7 @@ class Cases(Attempts):
         if serials != self.convicted():
             write_checked(self.path / "convicted", joined(serials))
 
-    def _claim_path(self, claim: Claim) -> Path:
+    def _claim_path(self, claim: Claim) -> Place:
         """A claim of another format has another name, and so is never reopened."""
         name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"

@@ -4,7 +4,6 @@ import contextlib
 import logging
 import re
 from collections.abc import Callable, Iterable, Mapping
-from pathlib import Path
 from typing import Any
 
 from replayaudit.evidence_pb2 import (
@@ -14,11 +13,15 @@ from replayaudit.evidence_pb2 import (
 )
 from replayaudit.record.files import (
     ABSENT,
+    delete_file,
     files_in,
     is_there,
+    make_folder,
+    read_file,
     write_file,
 )
 from replayaudit.record.folder.identity import Identity
+from replayaudit.storage import Place
 
 #: Earlier releases take a note only with this start of a suffix. internal/notes has it too.
 _AGAIN, _OF = "-open-again", "-open-of-"
@@ -54,8 +57,8 @@ class Doubts(Identity):
 
     def forget_open_sample(self, sample: Work) -> None:
         with contextlib.suppress(OSError):
-            for note in self.path.glob(f"withdrawn/*-{sample.attempt}-open-{sample.step}"):
-                note.unlink()
+            for note in files_in(self.path / "withdrawn", f"*-{sample.attempt}-open-{sample.step}"):
+                delete_file(note)
 
     def note_refuted(self, at: Point) -> None:
         """Only this checkpoint's own proof deletes the note. internal/notes reads it."""
@@ -68,8 +71,8 @@ class Doubts(Identity):
         for note, name in (self._notes("withdrawn") | self._notes("dissents")).items():
             at = re.search(r"-at-(\d+)-(\d+)$", name)
             if at and int(at[2]) <= reached.get(int(at[1]), 0):
-                note.unlink(missing_ok=True)
-        (self.path / "refuted" / f"{proved.attempt}-{proved.step}").unlink(missing_ok=True)
+                delete_file(note)
+        delete_file(self.path / "refuted" / f"{proved.attempt}-{proved.step}")
 
     def is_withdrawn(self, point: tuple[int, int], vetted: int = 0, cleared: Cleared = ()) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
@@ -89,7 +92,7 @@ class Doubts(Identity):
     def note_doubtful(self, first_attempt: int, last_attempt: int, chip: bytes = b"") -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
         try:
-            (folder := self.path / "doubtful").mkdir(exist_ok=True)
+            make_folder(folder := self.path / "doubtful")
             name = f"{first_attempt}-0-{last_attempt}{_of(chip)}{self._again(last_attempt)}"
             write_file(folder / name, b"")
         except OSError as error:
@@ -108,17 +111,17 @@ class Doubts(Identity):
 
     def _withdraw(self, name: str, kind: str = "withdrawn") -> None:
         try:
-            (folder := self.path / kind).mkdir(exist_ok=True)
+            make_folder(folder := self.path / kind)
             write_file(folder / name, b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are withdrawn: %s", error)
 
-    def _notes(self, kind: str) -> dict[Path, str]:
+    def _notes(self, kind: str) -> dict[Place, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
         notes = {each: each.name for each in files_in(self.path / kind)}
         for proof in files_in(self.path, "attempt-*-verified*") if kind == "withdrawn" else ():
             with contextlib.suppress(*ABSENT, ValueError):
-                notes[proof / "dissent"] = (proof / "dissent").read_text()
+                notes[proof / "dissent"] = read_file(proof / "dissent").decode()
         return notes
 
     def _is_noted(self, kind: str, point: tuple[int, int], vetted: int, cleared: Cleared) -> bool:

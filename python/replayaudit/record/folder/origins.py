@@ -7,7 +7,6 @@ import logging
 import os
 import re
 import stat
-from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -19,31 +18,36 @@ from replayaudit.evidence_pb2 import (
 )
 from replayaudit.record.files import (
     files_in,
-    is_there,
+    is_file,
+    make_folder,
+    on_disk,
     read_checked,
+    read_file,
     read_if_there,
     same_place,
+    stat_of,
     write_checked,
     write_file,
 )
 from replayaudit.record.folder.identity import Identity
 from replayaudit.record.folder.lineages import attempts_of, led_to
+from replayaudit.storage import Place, place_of
 
 log = logging.getLogger("replayaudit")
 
 
 class Origins(Identity):
-    def pin_clean_copy(self, path: Path) -> None:
+    def pin_clean_copy(self, path: Place) -> None:
         """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
 
         This run needs it for its first proof, and for a restart until it has its own checkpoints.
         """
         for copy in (path := path.resolve()), path.parent:
             is_copy = re.fullmatch(r"attempt-\d+-step-\d+-verified(-\d+)?", copy.name)
-            if is_copy and is_there(copy.parent / "run.json"):
+            if is_copy and is_file(copy.parent / "run.json"):
                 pin = copy.parent / "begun-from" / copy.name
                 try:
-                    if not (pin.exists() or same_place(copy.parent, self.path)):
+                    if not (is_file(pin) or same_place(copy.parent, self.path)):
                         self._leave_pin(pin)
                 except OSError as error:
                     log.warning("this run needs %s, and cannot pin it there: %s", copy, error)
@@ -52,20 +56,20 @@ class Origins(Identity):
         """Keeps another run's retention from a checkpoint, until this run has a clean one."""
         name = self.checkpoint_path(origin.lineage.attempt, origin.lineage.step).name
         try:
-            heir = filter(None, (os.fsencode(self.path), self.full_name().encode()))
+            heir = filter(None, (os.fsencode(str(self.path)), self.full_name().encode()))
             pin = ".".join((name, *(digest(each).hex() for each in heir), "pin"))
-            self._leave_pin(Path(origin.folder, "begun-from", pin))
+            self._leave_pin(place_of(origin.folder) / "begun-from" / pin)
         except OSError as error:
             log.warning(
                 "the run in %s may delete what this one begins from: %s", origin.folder, error
             )
 
-    def _leave_pin(self, pin: Path) -> None:
+    def _leave_pin(self, pin: Place) -> None:
         """The other run may be another user's, and prunes nothing unless it can list its pins."""
         with contextlib.suppress(OSError):  # It is there already, or the storage has no modes.
-            pin.parent.mkdir()
-            pin.parent.chmod(stat.S_IMODE(pin.parent.parent.stat().st_mode) | 0o055)
-        write_file(pin, os.fsencode(self.path))
+            (pins := on_disk(pin.parent)).mkdir()
+            pins.chmod(stat.S_IMODE(pins.parent.stat().st_mode) | 0o055)
+        write_file(pin, os.fsencode(str(self.path)))
 
     def start_on_one_host(self, lineage: Lineage, *, shared: bool = False) -> Launch | None:
         """The newest attempts that led to an unproved state, if each had one host.
@@ -94,10 +98,10 @@ class Origins(Identity):
 
     def _start_of(self, attempt: int) -> Launch:
         noted = self._attempts / f"{attempt}.one-host"
-        dated = noted if is_there(noted) else self._attempts / str(attempt)
+        dated = noted if is_file(noted) else self._attempts / str(attempt)
         # Older notes are empty. A damaged one counts as before any repair, which widens a doubt.
         said = read_if_there(noted) and read_checked(noted, if_damaged=b"1")
-        began_s = float(said or dated.stat().st_mtime)
+        began_s = float(said or stat_of(dated).modified_s)
         return Launch(first_attempt=attempt, chips=self.chip_ids([attempt]), began_s=began_s)
 
     def note_inherited(self, inherited: Launch) -> None:
@@ -110,7 +114,7 @@ class Origins(Identity):
     def note_heir_of(self, origin: Origin) -> None:
         """Keeps what `inherited` forgets at the next start. internal/notes reads it."""
         body = origin.SerializeToString(deterministic=True)
-        (folder := self.path / "origins").mkdir(exist_ok=True)
+        make_folder(folder := self.path / "origins")
         write_file(folder / f"{digest(body).hex()}.origin", body)
 
     def note_heirs_start(self, attempt: int, began_s: float) -> None:
@@ -130,7 +134,7 @@ class Origins(Identity):
         """The other runs' checkpoints that led to a state, as of the last start that had any."""
         origins = []
         for path in files_in(self.path / "origins", "[0-9a-f]*.origin"):
-            if digest(body := path.read_bytes()).hex() != path.stem:
+            if digest(body := read_file(path)).hex() != path.stem:
                 raise OSError(
                     errno.EBADMSG,
                     f"{path} is damaged. Restore it from a backup. Or delete it, and only the "
@@ -141,14 +145,14 @@ class Origins(Identity):
         last = max((each.at for each in led), key=lambda at: (at.attempt, at.step), default=None)
         return [each for each in led if each.at == last]
 
-    def origin(self) -> tuple[int, Path] | None:
+    def origin(self) -> tuple[int, Place] | None:
         """The step and path of the unaudited checkpoint that the run began from, if it did."""
         with contextlib.suppress(FileNotFoundError, ValueError):
-            step, path = (self.path / "origin").read_text().split(" ", 1)
-            return int(step), Path(path)
+            step, path = read_file(self.path / "origin").decode().split(" ", 1)
+            return int(step), place_of(path)
         return None
 
-    def note_origin(self, step: int, path: Path | None) -> None:
+    def note_origin(self, step: int, path: Place | None) -> None:
         write_file(self.path / "origin", f"{step} {path}".encode())
 
     def origin_report(self) -> Report:

@@ -3,10 +3,8 @@
 import contextlib
 import logging
 import os
-import shutil
 import threading
 from collections.abc import Collection
-from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -26,32 +24,40 @@ from replayaudit.record.checkpoint import (
 )
 from replayaudit.record.files import (
     ABSENT,
+    delete_file,
+    delete_folder,
     files_in,
+    is_file,
+    is_link,
     is_there,
+    make_folder,
+    read_file,
     same_place,
+    touch,
     write_file,
 )
 from replayaudit.record.folder.cases import Cases
 from replayaudit.record.folder.lineages import attempts_of, led_to
 from replayaudit.record.folder.origins import Origins
 from replayaudit.record.folder.services import Services
+from replayaudit.storage import Place, place_of
 
 log = logging.getLogger("replayaudit")
 
 
 class Retention(Origins, Services, Cases):
-    def __init__(self, path: Path | str) -> None:
+    def __init__(self, path: Place | str) -> None:
         super().__init__(path)
-        self._unwritten_misses: set[Path] = set()
+        self._unwritten_misses: set[Place] = set()
 
-    def being_verified(self) -> Path | None:
+    def being_verified(self) -> Place | None:
         with contextlib.suppress(*ABSENT, ValueError):
-            return Path((self.path / "verifying").read_text())
+            return place_of(read_file(self.path / "verifying").decode())
         return None
 
     def needs(
         self,
-        path: Path,
+        path: Place,
         saved: Lineage,
         job: Lineage,
         feedback: Feedback | None,
@@ -82,7 +88,7 @@ class Retention(Origins, Services, Cases):
             return True
 
     def _needs(
-        self, path: Path, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
+        self, path: Place, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
     ) -> bool:
         pinned = [*feedback.pinned, self.being_verified()] if feedback is not None else []
         if any(each and same_place(path, each) for each in pinned):
@@ -117,12 +123,12 @@ class Retention(Origins, Services, Cases):
 
     def note_certified(self, feedback: Feedback) -> None:
         """Tells the runs that this one began from which attempts have a certified clean state."""
-        for path in map(Path, feedback.pinned):
+        for path in map(place_of, feedback.pinned):
             with contextlib.suppress(OSError, ValueError):  # They only keep a checkpoint longer.
                 if is_there(self.path / "origins") and same_place(path.parent, self.path):
                     saved = read_lineage(path)
                     if saved.grade == Grade.clean and saved.step:
-                        (self._attempts / f"{saved.attempt}.certified").touch()
+                        touch(self._attempts / f"{saved.attempt}.certified")
 
     def has_outgrown(self, origin: Lineage, saved: Lineage) -> bool:
         """Whether a checkpoint of this run is known to replace the one that it began from."""
@@ -152,7 +158,8 @@ class Retention(Origins, Services, Cases):
         for note in files_in(self.path / "misses", "*.miss"):
             at, _, chip = note.stem.rpartition("-")
             if any(chip == digest(each).hex() for each in serials):
-                note.rename(note.with_stem(f"{at}-named"))
+                touch(note.with_name(f"{at}-named.miss"))
+                delete_file(note)
 
     def prune(
         self, keep: int, feedback: Feedback | None, lineage: Lineage, good_step: int | None = None
@@ -179,7 +186,7 @@ class Retention(Origins, Services, Cases):
         """
         attempts = attempts_of(lineage)
 
-        def unrelated(path: Path) -> bool:
+        def unrelated(path: Place) -> bool:
             try:
                 other = read_lineage(path)
             except ValueError as error:  # without a manifest it was never finished
@@ -191,7 +198,7 @@ class Retention(Origins, Services, Cases):
 
     def _replaced(
         self, keep: int, feedback: Feedback | None, job: Lineage, good_step: int | None
-    ) -> list[Path]:
+    ) -> list[Place]:
         points = self.checkpoints()
         if len(points) <= keep:  # Every rank waits while the manifests are read.
             return []
@@ -206,14 +213,14 @@ class Retention(Origins, Services, Cases):
         if feedback is not None:
             spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
             spared.update(self._best_of_former_runs({p: saved[p] for p in whole}, job, feedback))
-            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
+            if not any(same_place(place_of(each).parent, self.path) for each in feedback.pinned):
                 feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
         others = (path for path in saved if path not in spared)
         return [path for path in others if not self._needs(path, saved[path], job, feedback, True)]
 
     def _best_of_former_runs(
-        self, whole: dict[Path, Lineage], job: Lineage, feedback: Feedback
-    ) -> Collection[Path]:
+        self, whole: dict[Place, Lineage], job: Lineage, feedback: Feedback
+    ) -> Collection[Place]:
         """The newest of each grade above all later pins. The pins do not reach behind a move."""
         pinned = [
             v for path, v in whole.items() if any(same_place(path, p) for p in feedback.pinned)
@@ -230,7 +237,7 @@ class Retention(Origins, Services, Cases):
 
     def _write_misses(self) -> None:
         for note in self._unwritten_misses:
-            note.parent.mkdir(exist_ok=True)
+            make_folder(note.parent)
             write_file(note, b"")
         self._unwritten_misses.clear()
 
@@ -248,7 +255,7 @@ class Retention(Origins, Services, Cases):
             unnamed = {digest(each).hex() for each in self.convicted()}
             if newest >= (int(attempt), int(step)) and chip not in unnamed:
                 if not self._former_end(int(attempt)):  # The feedback is not that run's.
-                    note.unlink(missing_ok=True)
+                    delete_file(note)
             elif not held:
                 held = True
                 log.warning("keeping all checkpoints, as the self-check missed an error: %s", note)
@@ -261,7 +268,7 @@ class Retention(Origins, Services, Cases):
         """
         path = self.checkpoint_path(*point)
         try:
-            if path.is_symlink() or not self.wrote(path):
+            if is_link(path) or not self.wrote(path):
                 return None
             saved = read_lineage(path)
         except ValueError as error:
@@ -271,20 +278,20 @@ class Retention(Origins, Services, Cases):
                     saved.ancestors.add(attempt=job.attempt)
             elif isinstance(error.__cause__, OSError) or isinstance(error, NewerFormatError):
                 return None
-        if is_there(path / FAILED):
+        if is_file(path / FAILED):
             saved.grade = Grade.tainted
         saved.attempt, saved.step = point
         return saved
 
 
-def _heir_needs(origin: Lineage, pin: Path) -> bool:
+def _heir_needs(origin: Lineage, pin: Place) -> bool:
     """Whether the run that left a pin is not known to have a clean checkpoint of its own since.
 
     A manifest says `clean` even if its run is halted, had too few hosts for a certificate, or lost
     its evidence.
     """
     with contextlib.suppress(OSError, ValueError):
-        place = Path(os.fsdecode(pin.read_bytes()))
+        place = place_of(os.fsdecode(read_file(pin)))
         if not is_there(place / "attempts"):  # To open a run's folder would create it.
             return True
         heir, (_, _, *name, _) = Retention(place), pin.name.split(".")
@@ -299,12 +306,17 @@ def _point(at: Lineage | Point) -> tuple[int, int]:
     return at.attempt, at.step
 
 
-def _delete(path: Path) -> None:
+def _delete(path: Place) -> None:
     """Deletes a checkpoint. One with thousands of files is deleted in the background."""
-    remove = threading.Thread(target=shutil.rmtree, args=(path, True))
+
+    def delete_the_rest() -> None:
+        with contextlib.suppress(OSError):  # The next pruning finds what is left.
+            delete_folder(path)
+
+    remove = threading.Thread(target=delete_the_rest)
     try:
         large = read_manifest(path).get("ranks", 0) > MAX_SHARDS
-        (path / MANIFEST).unlink()  # first, since the service may be watching no other file
+        delete_file(path / MANIFEST)  # first, since the service may be watching no other file
     except (OSError, ValueError):
         large = False
     remove.start()

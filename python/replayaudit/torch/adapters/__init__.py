@@ -20,7 +20,6 @@ import re
 import sys
 from collections import ChainMap
 from collections.abc import Iterator
-from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -28,7 +27,10 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
+from replayaudit.storage import Place
+from replayaudit.torch.checkpoint.ownership import place_meant
 from replayaudit.torch.imports import after_import
+from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
@@ -115,7 +117,7 @@ def install(**options: Any) -> None:
             )
             hook.remove()
 
-    hook = register_optimizer_step_pre_hook(refuse_unaudited)
+    hook = register_optimizer_step_pre_hook(StepWatcher(refuse_unaudited))
     for name, adapter in ADAPTERS.items():
         after_import(name, functools.partial(adapt, adapter))
 
@@ -130,11 +132,12 @@ def unaudited() -> Iterator[None]:
         _trials.pop()
 
 
-def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
+def with_defaults(options: dict[str, Any], output: Place | str) -> dict[str, Any]:
     """Adds the options of `install`, and a `run` and `folder` based on the `output` folder."""
-    name = re.sub(r"[^A-Za-z0-9._-]", "-", Path(output).absolute().name).lstrip("._-")
+    output = place_meant(output)
+    name = re.sub(r"[^A-Za-z0-9._-]", "-", output.absolute().name).lstrip("._-")
     run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
-    folder = os.environ.get("REPLAYAUDIT_FOLDER") or Path(output) / "replayaudit"
+    folder = os.environ.get("REPLAYAUDIT_FOLDER") or output / "replayaudit"
     return {"run": run, "folder": folder} | dict(ChainMap(*reversed(_given))) | options
 
 

@@ -33,8 +33,16 @@ from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 
 from replayaudit.paths import url_among
 from replayaudit.record import checkpoint
-from replayaudit.record.files import is_there, write_file
+from replayaudit.record.files import (
+    delete_file,
+    is_there,
+    make_folder,
+    read_checked,
+    write_checked,
+    write_file,
+)
 from replayaudit.torch import adapters, internals
+from replayaudit.torch.adapters.accelerate_shuffles import Shuffles
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
@@ -49,6 +57,7 @@ from replayaudit.torch.step_audit import StepAudit
 _WRAPPED = "backward", "no_sync", "load_state", "save_state", "free_memory", "end_training"
 _OTHERS = "MEGATRON_LM", "XLA"
 _STATE = methodcaller("state_dict")
+_SHUFFLES = ".shuffles"
 _NO_FOLDER = (
     "the audit needs a folder: give the Accelerator a project_dir, or set REPLAYAUDIT_FOLDER"
 )
@@ -126,7 +135,7 @@ class AuditedAccelerator(Framework):
         self._loaded_draws: torch.Tensor | None = None
         #: The optimizers that have yet to step in this update.
         self._to_step: list[Any] = []
-        self._patches = contextlib.ExitStack()
+        self._patches, self._shuffles = contextlib.ExitStack(), Shuffles(accelerator)
         #: By a model's file, and then by a tensor's name: the first name of that same tensor.
         self._first_names: dict[str, dict[str, str]] = {}
 
@@ -139,6 +148,8 @@ class AuditedAccelerator(Framework):
         else:
             for name in () if self._optimizers else _WRAPPED:
                 self._wrap(self._accelerator, name, getattr(self, name))
+            if not self._optimizers and self._accelerator.is_main_process:
+                self._follow_shuffles()
             self._optimizers.append(prepared)
             self._wrap(prepared, "step", functools.partial(self.step, prepared))
         for model in self._models:
@@ -206,6 +217,7 @@ class AuditedAccelerator(Framework):
         if self._audits():
             self._start()
             self._undo_new_iterator()
+            self._shuffles.has_trained = True
             self._end_step()  # The script may have skipped the update, to add to its gradients.
             if self._stage == "between steps":
                 self.audit.begin_step()
@@ -253,7 +265,9 @@ class AuditedAccelerator(Framework):
         load(str(path) if path else input_dir, *args, **kwargs)
         self._loaded_draws = torch.get_rng_state()
         with contextlib.suppress(ValueError):
-            self._loaded_step = checkpoint.read_lineage(Path(path or "")).step
+            loaded = Pending(path or Path(), checkpoint.read_lineage(path or Path()), [], False)
+            self._loaded_step = loaded.lineage.step
+            self._load_shuffles(loaded)
 
     def save_state(
         self, save: Callable[..., Any], output_dir: Any = None, *args: Any, **kwargs: Any
@@ -357,14 +371,34 @@ class AuditedAccelerator(Framework):
             self._stage = "between steps"
             self.audit.start(self._models, self._optimizers, self._loaded_step)
 
+    def _follow_shuffles(self) -> None:
+        kind = importlib.import_module("accelerate.data_loader").DataLoaderShard
+        iterate = functools.partial(self._shuffles.iterate, kind.__iter__)
+        self._patches.enter_context(mock.patch.object(kind, "__iter__", lambda each: iterate(each)))
+
+    def _load_shuffles(self, loaded: Pending) -> None:
+        audit = self.audit
+        if self._accelerator.is_main_process and not audit.failure:
+            note = audit.note_on_loader(loaded).with_suffix(_SHUFFLES)
+            try:
+                if audit.report_only and not audit.verifying:  # Nor may its verifier mend it.
+                    delete_file(note)
+                self._shuffles.load(read_checked(note))
+            except OSError as error:  # The check of the first batch shows the rest.
+                log.warning("replayaudit: the loaders may shuffle otherwise than before: %s", error)
+
     def _note_epoch(self, saved: Pending) -> None:
-        """Notes a save in the middle of an epoch."""
+        """Notes how the loaders shuffle, and whether the save is in the middle of an epoch."""
         state = self._accelerator.gradient_state
         is_within = state.in_dataloader and not state.end_of_dataloader
-        if is_within and self._accelerator.is_main_process and not self.audit.failure:
+        shuffles = self._shuffles.packed()
+        if (is_within or shuffles) and self._accelerator.is_main_process and not self.audit.failure:
             with contextlib.suppress(OSError):
-                (note := self.audit.note_on_loader(saved)).parent.mkdir(parents=True, exist_ok=True)
-                write_file(note, b"")
+                make_folder((note := self.audit.note_on_loader(saved)).parent, parents=True)
+                if shuffles:
+                    write_checked(note.with_suffix(_SHUFFLES), shuffles)
+                if is_within:
+                    write_file(note, b"")
 
     def _undo_new_iterator(self) -> None:
         """A restart in mid-epoch makes one, and so draws a seed that an unbroken job does not."""

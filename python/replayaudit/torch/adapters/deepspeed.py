@@ -19,13 +19,13 @@ import torch
 from torch import nn
 
 from replayaudit.paths import url_among
-from replayaudit.record.files import write_file
+from replayaudit.record.files import files_in, write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
-from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.provenance import exports
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.state.formats import read_torch
@@ -209,7 +209,7 @@ class AuditedEngine(Framework):
         self.audit.refuse(f"load_universal needs {latest}" * (universal and not (asked or path)))
         loaded: Any = None, None
         if path:  # What the run itself has saved is in the ordinary format.
-            universal = universal and not any(path.glob("*zero_pp_rank_*_optim_states.pt"))
+            universal = universal and not files_in(path, "*zero_pp_rank_*_optim_states.pt")
             with mock.patch.object(self._engine, "load_universal_checkpoint", lambda: universal):
                 loaded = load(str(path.parent), path.name, *args, **kwargs)
         self.start()

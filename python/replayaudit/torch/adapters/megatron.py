@@ -22,6 +22,7 @@ from torch import nn
 
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
+from replayaudit.storage import name_within
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import keeping
@@ -228,7 +229,7 @@ class AuditedLoop(Framework):
         guessed = not adapters.chosen_folder(self._options)
         if guessed and path and not self.audit.verifying:
             home = Path(call["checkpoint_dir"]).resolve().parent
-            beside = path.resolve().parent == home or path.is_relative_to(home / keeping.PREVIOUS)
+            beside = path.resolve().parent == home or name_within(path, home / keeping.PREVIOUS)
             advice = "Set REPLAYAUDIT_FOLDER: to ./replayaudit for that run, or to a new folder"
             self.audit.refuse("" if beside else f"this run's checkpoint is {path}. {advice}")
         loaded = load(**call | {"checkpoint_dir": str(path or call["checkpoint_dir"])})
@@ -237,7 +238,7 @@ class AuditedLoop(Framework):
         state = loaded[0] if isinstance(loaded, tuple) else loaded
         self._loaded_step = state.get("iteration", 0)
         with contextlib.suppress(ValueError):
-            self._loaded_step = checkpoint.read_lineage(Path(path or "")).step
+            self._loaded_step = checkpoint.read_lineage(path or Path()).step
         return loaded
 
     def save(self, save: Callable[..., Any], **call: Any) -> Any:

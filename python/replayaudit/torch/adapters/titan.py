@@ -4,24 +4,26 @@ import contextlib
 import copy
 import functools
 from collections.abc import Callable, Iterator, Mapping
-from pathlib import Path
 from typing import Any
 from unittest import mock
 
+from torch.distributed.checkpoint.api import CheckpointException
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.distributed.pipeline_parallel import prepare_pipeline_schedule_for_cuda_graph
 from torchtitan.tools import filesystem
 from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
-from replayaudit.paths import url_among
+from replayaudit.manager import StoppedError
+from replayaudit.storage import Place
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.checkpoint.ownership import place_meant
 from replayaudit.torch.kernels.operator import is_deterministic
 from replayaudit.torch.replay.arguments import Plan
-from replayaudit.torch.state.formats import read_distributed
+from replayaudit.torch.state.formats import Distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
 _POSITION = "dataloader", "train_state"
@@ -58,6 +60,7 @@ class AuditedTitan(Framework):
 
     may_end_unannounced = False
     verifiable, reads_in_background, saves_random_state = True, True, False
+    uses_stores = True
     compared_files = ".metadata", "*.distcp"
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
@@ -94,7 +97,11 @@ class AuditedTitan(Framework):
             for owner, name in wrapped if not self.audit.failure else ():
                 wrapper = functools.partial(getattr(self, name), getattr(owner, name))
                 stack.enter_context(mock.patch.object(owner, name, wrapper))
-            yield
+            try:
+                yield
+            except StoppedError:
+                self._await_save()
+                raise
 
     def finish(self) -> None:
         if not self._finished:
@@ -105,23 +112,34 @@ class AuditedTitan(Framework):
         states = self._checkpointer._flattened_model_states_sd()
         return {k: v.state_dict() if hasattr(v, "state_dict") else v for k, v in states.items()}
 
-    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        return read_distributed(path)
+    def read(self, path: Place, rank: int) -> Mapping[str, Any]:
+        return Distributed(path)
 
     def plan(self) -> Plan:
         sizes = "num_tokens_per_microbatch_per_dp_rank", "num_tokens_per_train_step"
         training = self._config.training
         return Plan(options={n: getattr(training, n) for n in (*sizes, "max_context_length")})
 
-    def saves_in(self) -> list[Path]:
-        return [Path(self._checkpointer.folder)] if self._checkpointer else []
+    def saves_in(self) -> list[Place]:
+        return [place_meant(self._checkpointer.folder)] if self._checkpointer else []
 
     def rescue(self) -> None:
         checkpointer = self._checkpointer
         if checkpointer and not checkpointer.load_only:
+            self._await_save()
             due = mock.patch.object(checkpointer, "interval", 1)
             with due, mock.patch.dict(checkpointer.states, self._position):
                 checkpointer.save(self._position["train_state"]["step"])
+            self._await_save()
+
+    def _await_save(self) -> None:
+        """TorchTitan would raise the last save's error, in place of a rescue or the audit's stop.
+
+        The read-back reports that error.
+        """
+        if self._checkpointer:
+            with contextlib.suppress(Exception, CheckpointException):
+                self._checkpointer.maybe_wait_for_saving()
 
     def _unsupported(self) -> str:
         engine, config, checkpointer = self._engine, self._config, self._checkpointer
@@ -147,10 +165,10 @@ class AuditedTitan(Framework):
         if not checkpointer:
             return ""
         whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
-        return url_among(folder=checkpointer.folder, initial_load_path=whole)
+        return self.objection_to(folder=checkpointer.folder, initial_load_path=whole)
 
-    def _path(self, step: int) -> Path:
-        return Path(self._checkpointer._create_checkpoint_id(step))
+    def _path(self, step: int) -> Place:
+        return place_meant(self._checkpointer._create_checkpoint_id(step))
 
     def load_checkpoint(self, load: Callable[[], bool]) -> bool:
         engine, checkpointer = self._engine, self._checkpointer
@@ -172,7 +190,7 @@ class AuditedTitan(Framework):
         asked = checkpointer._find_load_step() if newest else asked
         initial = checkpointer.initial_load_path
         whole = (
-            Path(initial).resolve()
+            place_meant(initial).resolve()
             if initial and not checkpointer.initial_load_model_only
             else None
         )
@@ -255,7 +273,10 @@ class AuditedTitan(Framework):
             delete_later(path)
         elif self.audit.protects(path):
             return
-        elif self._checkpointer._parse_step(Path(path).name) > self._engine.num_completed_steps:
+        elif (
+            self._checkpointer._parse_step(place_meant(path).name)
+            > self._engine.num_completed_steps
+        ):
             filesystem.rmtree(path)  # This job may write there before the thread has got to it.
         else:
             delete_later(path)

@@ -4,9 +4,11 @@ Nobody is named for it. Only its writer had the bytes of a file, so no other hos
 work, and the fault may lie with the host's memory, the storage or the script.
 """
 
+import contextlib
 import errno
 import json
 import logging
+import os
 import time
 from collections.abc import Callable, Iterable
 from typing import TypeVar
@@ -14,8 +16,10 @@ from typing import TypeVar
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Lineage, Work
 from replayaudit.group.world import World
+from replayaudit.record.files import delete_file, make_folder, write_file
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import WitnessPool
+from replayaudit.storage import Place
 
 #: The job stops once the checkpoints of this many steps in a row have failed. Without a suspect it
 #: is more patient, since a full disk may be cleared, and a stop loses all the work that is unsaved.
@@ -87,3 +91,23 @@ def gather(world: World, mine: Iterable[int]) -> list[int]:
 
     listed = json.dumps(sorted(set(mine))).encode()
     return list(json.loads(world.side_channel.all_reduce(listed, union)))
+
+
+def note_failed(world: World, lineage: Lineage, path: Place | None, again: bool = False) -> None:
+    """Notes that a framework's save at `path` is incomplete or wrong. None takes that back.
+
+    Its step log is written first, and would otherwise stand for a good checkpoint. It still does if
+    the step lies intact under another name, and is saved `again`.
+    """
+    note = failure_note(world, (lineage.attempt, lineage.step))
+    note = note.with_name(note.name + "-again" * again)
+    with contextlib.suppress(OSError):
+        if world.rank == 0 and path:
+            make_folder(note.parent)
+            write_file(note, os.fsencode(str(path)))
+        elif world.rank == 0:
+            delete_file(note)
+
+
+def failure_note(world: World, point: tuple[int, int]) -> Place:
+    return world.folder.path / "failed-saves" / world.folder.checkpoint_path(*point).name

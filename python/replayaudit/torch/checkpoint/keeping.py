@@ -11,30 +11,38 @@ training that a restart has passed over. Nor is any file deleted that an audited
 
 import contextlib
 import copy
-import errno
 import logging
 import os
-import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import partial
-from pathlib import Path
 
 import xxhash
 
-from replayaudit import reporting
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage, Point, Report
-from replayaudit.group import rendezvous
+from replayaudit.group import rendezvous, reporting
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
-from replayaudit.record.files import same_place, sync_folder, write_file
-from replayaudit.torch.checkpoint import foreign, outage, ownership
+from replayaudit.record.files import (
+    delete_folder,
+    entries_in,
+    files_in,
+    is_file,
+    is_folder,
+    is_link,
+    make_folder,
+    same_place,
+    stat_of,
+    touch,
+)
+from replayaudit.storage import Place, Url, place_of
+from replayaudit.torch.checkpoint import foreign, moving, outage, ownership
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
-from replayaudit.torch.preflight import refuse
+from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.settings import TorchSettings
 
@@ -50,7 +58,7 @@ log = logging.getLogger("replayaudit")
 class _Good:
     """A checkpoint that this job wrote or loaded, and knows no fault of."""
 
-    path: Path
+    path: Place
     #: Its lineage, and where it goes if it is moved aside. See `Keeper._describe`.
     aside: Report
 
@@ -70,13 +78,13 @@ class Keeper:
         self._good: list[_Good] = []
         self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
-        self._moved_at: dict[Path, tuple[int, int]] = {}
+        self._moved_at: dict[Place, tuple[int, int]] = {}
 
     @property
-    def newest(self) -> Path | None:
+    def newest(self) -> Place | None:
         return self._good[-1].path if self._good else None
 
-    def note_good(self, world: World, path: Path) -> None:
+    def note_good(self, world: World, path: Place) -> None:
         """All ranks call it, for a checkpoint that was read back intact or was loaded.
 
         The thread that read it back may do so, with its own `world`.
@@ -89,14 +97,14 @@ class Keeper:
             if not self.has_stopped:
                 outage.note(self._world, self._settings, path)
 
-    def origin(self) -> tuple[int, Path] | None:
+    def origin(self) -> tuple[int, Place] | None:
         """The step and present place of the checkpoint that the run began from, if any."""
         noted = self._world.folder.origin()
-        if noted and (aside := self._origin_aside(noted[1])).exists():
+        if noted and moving.has_arrived(aside := self._origin_aside(noted[1])):
             return noted[0], aside
         return noted
 
-    def certify_origin(self, path: Path) -> None:
+    def certify_origin(self, path: Place) -> None:
         """Has the checkpoint that the run begins from offered. All ranks call it, before step 1.
 
         It may be read-only or another run's, so nothing is written into it. It counts as an attempt
@@ -123,19 +131,21 @@ class Keeper:
         self._report(report, together=True)
         self.note_good(world, path)
 
-    def protects(self, path: Path) -> bool:
+    def protects(self, path: Place) -> bool:
         """Whether a checkpoint may still be needed. Any rank may ask alone."""
         try:
             return self._is_origin(path) or self._is_needed(path)
         except (OSError, ValueError):  # Nobody knows what it holds.
             return True
 
-    def _is_needed(self, path: Path) -> bool:
+    def _is_needed(self, path: Place) -> bool:
         world = self._world
         if self._honour_pin and any(path == each.path for each in self._good):
             return True
         if self._is_unknown(path):  # What is older than the run is the framework's to delete.
-            attempts = filter(str.isdigit, os.listdir(world.folder.path / "attempts"))
+            attempts = filter(
+                str.isdigit, (e.name for e in files_in(world.folder.path / "attempts"))
+            )
             return not self._predates(path, min(map(int, attempts), default=0), max)
         saved = Lineage(grade=Grade.tainted)  # if it was never finished, or failed its read-back
         if manifest := ownership.manifest_of(path):
@@ -157,13 +167,13 @@ class Keeper:
         waits = (expected and not self._report_only) or saved.attempt < world.first_attempt
         return world.folder.needs(path, saved, world.lineage, feedback, waits)
 
-    def make_room(self, path: Path, together: bool) -> None:
+    def make_room(self, path: Place, together: bool) -> None:
         """Moves a good checkpoint away from `path`, where the framework is about to write.
 
         Unless all ranks are known to call it `together`, it uses no collective. A rank may then
         come after the move, and reports the new place from memory. Raises OSError if it cannot.
         """
-        world, problem = self._world, ""
+        world = self._world
         remembered = [each for each in self._good if each.path == path]
         if together:
             aside = self._agreed(world, path)
@@ -173,50 +183,62 @@ class Keeper:
             with self._changing_good:
                 self._good = [each for each in self._good if each.path != path]
             return
-        kept = Path(aside.checkpoint.path)
+        kept = place_of(aside.checkpoint.path)
         if not together:
             if aside.checkpoint.files and not (self._report_apart(aside) or self._report_only):
                 raise TimeoutError(f"only some ranks are saving, so {path} is left as it is")
-            # All ranks may write into a folder, so whichever comes first moves it.
-            if world.rank == 0 or path.is_dir():
-                _move(path, kept, self._report_only)
+            self._move_apart(path, kept)
         else:
             self._report(aside, together=True)
             world.side_channel.barrier()
             try:
-                if world.rank == 0:
-                    _move(path, kept, self._report_only)
+                moving.move(path, kept, self._report_only, team=world)
             except OSError as error:
                 problem = f"{path} may still be needed, and cannot be moved aside: {error}"
-            refuse(world, problem)
+                raise SetupError(problem) from error
         if world.rank == 0 and kept.parent.name.startswith("before-"):
             log.warning("replayaudit: %s has no grade; it is in %s until you delete it", path, kept)
         for each in remembered:
             each.path = kept
         self._moved_at[kept] = _point(world.lineage)
 
-    def prune(self, beside: Path) -> None:
+    def prune(self, beside: Place) -> None:
         """Deletes the copies, moved aside next to this checkpoint, that are no longer needed.
 
         The last one to be moved stays, in case the checkpoint that replaced it is lost.
         """
         last = next(reversed(self._moved_at), None)
-        for folder in (beside.parent / PREVIOUS).glob("step-*-*/"):
+        folders: list[Place] = []
+        with contextlib.suppress(OSError):
+            folders = files_in(beside.parent / PREVIOUS, "step-*-*")
+        for folder in folders:
             with contextlib.suppress(OSError, ValueError):
                 # A single file sorts before the folder of its notes.
-                kept = min(folder.iterdir(), default=None)
+                kept = next(iter(files_in(folder)), None)
                 if kept and kept.suffix != ".audit" and (kept == last or self.protects(kept)):
                     continue
                 if kept:
                     _delete(kept)
                     self._moved_at.pop(kept, None)
-                for each, _, _ in os.walk(folder, topdown=False):
-                    with contextlib.suppress(OSError):  # The script's own files stay.
-                        os.rmdir(each)
+                _delete_if_empty(folder)
+
+    def _move_apart(self, path: Place, kept: Place) -> None:
+        """All ranks may write into a folder, so none may go on before it has moved."""
+        world, is_shared = self._world, is_folder(path)
+        if not (is_shared and isinstance(path, Url)):
+            if world.rank == 0 or is_shared:  # Whichever comes first renames it.
+                moving.move(path, kept, self._report_only)
+            return
+        done = self._marks(f"{kept.parent.name}-{kept.name}") / "moved"
+        if world.rank == 0:
+            moving.move(path, kept)
+            touch(done)
+        elif not _comes_true(partial(is_file, done), self._settings.deadline_s):
+            raise TimeoutError(f"rank 0 has not moved {path} aside, so nothing is written there")
 
     def _report_apart(self, aside: Report) -> bool:
         """Reports a new place without collectives. Returns whether enough hosts have done so."""
-        name = Path(aside.checkpoint.path).parent.name
+        name = place_of(aside.checkpoint.path).parent.name
         # A report that no other host backs would stay in the spool.
         if not self._meet(f"{name}-begun"):
             return False
@@ -225,24 +247,24 @@ class Keeper:
 
     def _meet(self, name: str) -> bool:
         """Waits for as many hosts as a certificate needs, by marks in the run's folder."""
-        world, deadline_s = self._world, time.monotonic() + WAIT_FOR_HOSTS_S
-        marks = world.folder.path / "moves" / f"{world.first_attempt}-{name}"
-        marks.mkdir(parents=True, exist_ok=True)
+        world, marks = self._world, self._marks(name)
         if world.rank in world.roster.reporters:
-            (marks / str(world.rank)).touch()
-        while len(list(marks.iterdir())) < min(reporting.HOSTS_TO_CERTIFY, world.roster.host_count):
-            if time.monotonic() > deadline_s:
-                return False
-            time.sleep(0.05)
-        return True
+            touch(marks / str(world.rank))
+        hosts = min(reporting.HOSTS_TO_CERTIFY, world.roster.host_count)
+        return _comes_true(lambda: len(files_in(marks)) >= hosts, WAIT_FOR_HOSTS_S)
 
-    def _agreed(self, world: World, path: Path) -> Report:
+    def _marks(self, name: str) -> Place:
+        marks = self._world.folder.path / "moves" / f"{self._world.first_attempt}-{name}"
+        make_folder(marks, parents=True)
+        return marks
+
+    def _agreed(self, world: World, path: Place) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
         describe = partial(persistently, partial(self._describe, path))
         seen = foreign.as_rank_0_sees(world, lambda: describe().SerializeToString().hex())
         return Report.FromString(bytes.fromhex(seen))
 
-    def _describe(self, path: Path) -> Report:
+    def _describe(self, path: Place) -> Report:
         """Says where the checkpoint at `path` would be kept. It is empty if it is not worth that.
 
         There is a lineage only if the checkpoint is this run's, and files only if the service could
@@ -255,7 +277,8 @@ class Keeper:
         elif self._is_unknown(path):
             name = f"before-{foreign.run_of(world)[:12]}-{world.first_attempt}"
             kept = path.parent / PREVIOUS / name / path.name
-            return Report() if kept.exists() else Report(checkpoint=Checkpoint(path=str(kept)))
+            is_done = moving.has_arrived(kept)
+            return Report() if is_done else Report(checkpoint=Checkpoint(path=str(kept)))
         else:
             if (text := ownership.manifest_text(notes)) is None:
                 return Report()
@@ -274,7 +297,7 @@ class Keeper:
                     saved = Checkpoint(files=[*foreign.watched(files), own])
                     saved.earlier_saves = manifest.get("nth", 1) - 1
                     aside = Report(lineage=lineage, checkpoint=saved)
-            if not (notes / checkpoint.MANIFEST).exists():  # Another rank has just moved it.
+            if not is_file(notes / checkpoint.MANIFEST):  # Another rank has just moved it.
                 return Report()
             folder = path.parent / PREVIOUS / f"step-{step}-{digest[:12]}"
             aside.checkpoint.path = str(folder / path.name)  # A framework may rely on the name.
@@ -292,34 +315,35 @@ class Keeper:
         had = then.arguments.other_settings(self.arguments) or len(then.serials) != world.group.size
         return bool(had) and name not in finished_copies(world.folder.path)
 
-    def _was_moved_from_its_verifier(self, path: Path, saved: Lineage) -> bool:
+    def _was_moved_from_its_verifier(self, path: Place, saved: Lineage) -> bool:
         folder = self._world.folder
-        proofs = folder.path.glob(f"{folder.checkpoint_path(*_point(saved)).name}-verified*")
-        return folder.being_verified() == path.parents[2] / path.name and any(proofs)
+        proofs = f"{folder.checkpoint_path(*_point(saved)).name}-verified*"
+        is_target = folder.being_verified() == path.parents[2] / path.name
+        return is_target and bool(files_in(folder.path, proofs))
 
-    def _is_unknown(self, path: Path) -> bool:
+    def _is_unknown(self, path: Place) -> bool:
         """Whether it holds files from before this job that no manifest accounts for."""
         with contextlib.suppress(ValueError):
             if self._predates(path, 0 if self.has_stopped else self._world.first_attempt):
                 return not (ownership.is_audited(path) and all(ownership.written(path).values()))
         return False
 
-    def _predates(self, path: Path, attempt: int, which: Callable[..., int] = min) -> bool:
+    def _predates(self, path: Place, attempt: int, which: Callable[..., int] = min) -> bool:
         """Whether its oldest or newest file was written before an attempt. 0 is yet to begin."""
         times = [each.written_ns for each in ownership.stamps(path).values()]
-        if path.is_symlink() or not times:
+        if is_link(path) or not times:
             return False
         began = self._world.folder.path / "attempts" / str(attempt)
-        return not attempt or which(times) < began.stat().st_mtime_ns
+        return not attempt or which(times) < stat_of(began).modified_ns
 
-    def _is_origin(self, path: Path) -> bool:
+    def _is_origin(self, path: Place) -> bool:
         if not ((origin := self.origin()) and same_place(path, origin[1])):
             return False
         with contextlib.suppress(ValueError):  # If it was deleted, its name may be in use again.
             return ownership.manifest_of(path).get("run") != foreign.run_of(self._world)
         return True
 
-    def _origin_aside(self, path: Path) -> Path:
+    def _origin_aside(self, path: Place) -> Place:
         return path.parent / PREVIOUS / f"origin-{foreign.run_of(self._world)[:12]}" / path.name
 
     def _report(self, report: Report, together: bool) -> None:
@@ -335,7 +359,7 @@ class Keeper:
             (reporting.report_checkpoint if together else reporting.report_alone)(world, saved)
 
 
-def hash_origin(world: World, path: Path, earlier: Iterable[File] = ()) -> list[File]:
+def hash_origin(world: World, path: Place, earlier: Iterable[File] = ()) -> list[File]:
     """Hashes a checkpoint that a run begins from. All ranks call it.
 
     Raises SetupError if it differs from its manifest, or from this run's `earlier` hashes.
@@ -347,7 +371,7 @@ def hash_origin(world: World, path: Path, earlier: Iterable[File] = ()) -> list[
     return files
 
 
-def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
+def _change_in(origin: Place, files: list[File], earlier: Iterable[File]) -> str:
     """Says how a run's origin differs from what this run, or the one that wrote it, has hashed."""
     now, notes = {each.name: each.digest for each in files}, foreign.sidecar_folder(origin)
     for each in earlier:
@@ -362,49 +386,32 @@ def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
     return ""
 
 
-def _delete(kept: Path) -> None:
+def _delete(kept: Place) -> None:
     """Deletes what an audited save wrote, and the audit's notes on that."""
     files, notes = ownership.written(kept), foreign.sidecar_folder(kept)
-    for file in filter(files.get, files):
-        file.unlink()
+    moving.delete_files(list(filter(files.get, files)))
     foreign.forget(kept)  # last, so that the next job can finish this
     if notes.suffix == ".audit":
-        shutil.rmtree(notes)
+        delete_folder(notes)
 
 
-def _move(path: Path, kept: Path, keeps_name: bool) -> None:
-    """One rename takes the checkpoint, with its manifest, from one place to the other.
+def _delete_if_empty(folder: Place) -> None:
+    """The script's own files stay."""
+    if not isinstance(folder, Url):
+        for each, _, _ in os.walk(folder, topdown=False):
+            with contextlib.suppress(OSError):
+                os.rmdir(each)
+    elif not entries_in(folder, deep=True):
+        delete_folder(folder)
 
-    With `keeps_name` a single file is copied, for a job that will look for it by that name alone.
-    A hard link would not do, since a framework may write into the file.
-    """
-    if kept.exists() or not path.exists():  # Another rank came first.
-        return
-    kept.parent.mkdir(parents=True, exist_ok=True)
-    notes, is_folder = foreign.sidecar_folder(path), path.is_dir()
-    if not is_folder and notes.is_dir():
-        (twin := kept.with_name(notes.name)).mkdir(exist_ok=True)
-        for each in notes.iterdir():
-            if each.is_dir():
-                shutil.copytree(each, twin / each.name, dirs_exist_ok=True)
-            else:
-                write_file(twin / each.name, each.read_bytes())
-                with contextlib.suppress(OSError):  # Its time tells which files are newer.
-                    shutil.copystat(each, twin / each.name)
-    source = path
-    if keeps_name and not is_folder:
-        source = Path(shutil.copy2(path, kept.parents[1] / f"{path.name}.tmp"))
-        with open(source, "rb") as file:
-            os.fsync(file.fileno())
-    try:
-        source.rename(kept)
-    except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST):
-            raise
-    if is_folder:
-        path.mkdir(exist_ok=True)  # The script may have made it, and count on it.
-    for folder in kept.parents[0], kept.parents[1], path.parent:
-        sync_folder(folder)
+
+def _comes_true(condition: Callable[[], bool], within_s: float) -> bool:
+    deadline_s, pause_s = time.monotonic() + within_s, 0.02
+    while not condition():
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(pause_s := min(1.5 * pause_s, 2.0))  # Thousands of ranks may be asking.
+    return True
 
 
 def _point(at: Lineage | Point) -> tuple[int, int]:

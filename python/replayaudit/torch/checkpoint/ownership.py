@@ -7,19 +7,26 @@ Only "no such file" means that one is absent. Any other failure to read raises O
 import contextlib
 import json
 import os
-import stat
-from collections.abc import Mapping
-from pathlib import Path
-from typing import Any, NamedTuple
+import re
+from collections.abc import Iterator, Mapping
+from functools import partial
+from typing import Any, NamedTuple, cast
 
 import xxhash
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.record import checkpoint
+from replayaudit.record.files import ABSENT, entries_in, is_file, read_file, stat_of
+from replayaudit.storage import Place, SomePlace, Url, place_of
+from replayaudit.torch.checkpoint.requests import several_at_once
 
+#: A folder beside exported weights. It holds their note, which has the form of a manifest.
+WEIGHTS_NOTE = "replayaudit-weights"
 #: Another tool's manifest may have one or two of these keys, and damage may take one from ours.
 _KEYS = {"format", "lineage", "digest", "ranks", "problem", "shards"}
+#: A framework's files are read four times, so each pass takes a quarter of the usual requests.
+_FETCHED_BYTES = 32 << 20
 
 
 class Stamp(NamedTuple):
@@ -27,18 +34,20 @@ class Stamp(NamedTuple):
     written_ns: int
 
 
-def sidecar_folder(path: Path) -> Path:
+def place_meant(name: Place | str) -> Place:
+    """Where a framework reads or writes, if it is given that name. fsspec also knows s3a://."""
+    return place_of(re.sub("^s3a://", "s3://", name) if isinstance(name, str) else name)
+
+
+def sidecar_folder(path: SomePlace) -> SomePlace:
     """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-        if stat.S_ISREG(path.stat().st_mode):
-            return path.with_name(path.name + ".audit")
-    return path
+    return cast(SomePlace, path.with_name(path.name + ".audit")) if is_file(path) else path
 
 
-def manifest_text(notes: Path) -> bytes | None:
+def manifest_text(notes: Place) -> bytes | None:
     """The audit's manifest in this folder, damaged or not. None if there is only another tool's."""
     try:
-        text = (notes / checkpoint.MANIFEST).read_bytes()
+        text = read_file(notes / checkpoint.MANIFEST)
     except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
         return None
     try:  # A data set's manifest has one value on each line.
@@ -48,12 +57,12 @@ def manifest_text(notes: Path) -> bytes | None:
     return text if isinstance(first, dict) and len(_KEYS & first.keys()) >= 3 else None
 
 
-def is_audited(path: Path) -> bool:
+def is_audited(path: Place) -> bool:
     """Whether any run's audit has left its manifest with a checkpoint."""
     return manifest_text(sidecar_folder(path)) is not None
 
 
-def manifest_of(path: Path) -> dict[str, Any]:
+def manifest_of(path: Place) -> dict[str, Any]:
     """A checkpoint's manifest, or {} if it has none. Raises ValueError if it is damaged."""
     try:
         return checkpoint.read_manifest(sidecar_folder(path)) if is_audited(path) else {}
@@ -69,24 +78,15 @@ def lineage_in(manifest: Mapping[str, Any]) -> Lineage:
     return json_format.ParseDict(manifest["lineage"], Lineage(), ignore_unknown_fields=True)
 
 
-def stamps(path: Path) -> dict[str, Stamp]:
+def stamps(path: Place) -> dict[str, Stamp]:
     """Each file of a checkpoint, by its name in a manifest."""
-
-    def fail(error: OSError) -> None:
-        if not isinstance(error, FileNotFoundError | NotADirectoryError):
-            raise error
-
-    within = (Path(folder, n) for folder, _, names in os.walk(path, onerror=fail) for n in names)
-    files = {str(each.relative_to(path)): each for each in within} or {path.name: path}
-    found = {}
-    for name, file in files.items():
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            if stat.S_ISREG((status := file.stat()).st_mode):
-                found[name] = Stamp(status.st_size, status.st_mtime_ns)
-    return found
+    found = entries_in(path, deep=True)
+    with contextlib.suppress(*ABSENT):
+        found = found or [each for each in [stat_of(path)] if not each.is_folder]
+    return {each.name: Stamp(each.size_bytes, each.modified_ns) for each in found}
 
 
-def written(path: Path) -> dict[Path, bool]:
+def written(path: Place) -> dict[Place, bool]:
     """The files of an audited save that are still there, and whether each is as that save left it.
 
     Only a file that is newer than the manifest is hashed. Raises ValueError if that is damaged.
@@ -94,21 +94,30 @@ def written(path: Path) -> dict[Path, bool]:
     manifest, notes, intact = manifest_of(path), sidecar_folder(path), {}
     names = manifest.get("files", {}).keys() - manifest.get("found", ())
     with contextlib.suppress(FileNotFoundError):  # Another rank has just moved it.
+        sealed_ns = stat_of(notes / checkpoint.MANIFEST).modified_ns if names else 0
         for name, now in stamps(path).items():
             if name in names:
                 file, (size_bytes, digest) = path / name, manifest["files"][name]
                 file = file if notes == path else path
-                older = now.written_ns <= (notes / checkpoint.MANIFEST).stat().st_mtime_ns
+                older = now.written_ns <= sealed_ns
                 intact[file] = now.size_bytes == size_bytes and (older or digest_of(file) == digest)
     return intact
 
 
-def digest_of(path: Path) -> str:
+def digest_of(path: Place) -> str:
     digest = xxhash.xxh3_128()
+    for data in _pieces_of(path):
+        digest.update(data)
+    return digest.hexdigest()
+
+
+def _pieces_of(path: Place) -> Iterator[bytes]:
+    if isinstance(path, Url):
+        starts = range(0, stat_of(path).size_bytes, _FETCHED_BYTES)
+        yield from several_at_once(lambda at: read_file(path, at, _FETCHED_BYTES), starts, 3)
+        return
     with open(path, "rb") as file:
         # Frameworks seldom sync their files. It may fail on a read-only mount.
         with contextlib.suppress(OSError):
             os.fsync(file.fileno())
-        while data := file.read(1 << 20):
-            digest.update(data)
-    return digest.hexdigest()
+        yield from iter(partial(file.read, 1 << 20), b"")

@@ -8,7 +8,6 @@ it returns, since the script then counts on it.
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from pathlib import Path
 
 import torch
 from torch.distributed.checkpoint.api import CheckpointException
@@ -16,7 +15,8 @@ from torch.distributed.checkpoint.api import CheckpointException
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.background import Background
 from replayaudit.group.world import World
-from replayaudit.torch.checkpoint import failures, foreign, outage, restart
+from replayaudit.storage import Place
+from replayaudit.torch.checkpoint import failures, foreign, outage
 from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
@@ -46,13 +46,17 @@ class ReadBacks:
         #: Whether the settings let training go on during a read-back.
         self.may_overlap = True
 
-    def has(self, path: Path) -> bool:
+    def has(self, path: Place) -> bool:
         """Whether a save there has yet to be dealt with. A rank may ask alone."""
         return any(each.path == path for each in (*self.unwritten, *self._unread))
 
-    def note_unfinished(self, world: World, lineage: Lineage, path: Path | None) -> None:
-        """See `restart.note_failed`. No read-back may be running on another thread."""
-        restart.note_failed(world, lineage, path, self._intact == (lineage.attempt, lineage.step))
+    def has_saved(self, step: int) -> bool:
+        """Whether the last checkpoint that was read back intact is of that step."""
+        return bool(self._intact and self._intact[1] == step)
+
+    def note_unfinished(self, world: World, lineage: Lineage, path: Place | None) -> None:
+        """See `failures.note_failed`. No read-back may be running on another thread."""
+        failures.note_failed(world, lineage, path, self._intact == (lineage.attempt, lineage.step))
 
     def go_on(self, wait: bool) -> None:
         """Begins to read back the saves that are written. With `wait`, it finishes them all."""

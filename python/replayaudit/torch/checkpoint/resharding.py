@@ -11,13 +11,12 @@ same. See journal/restarting-on-other-ranks.md.
 """
 
 import contextlib
-import functools
 import json
 import random
 import re
 from collections.abc import Callable, Iterator
-from pathlib import Path
-from typing import Any
+from pathlib import PurePath
+from typing import Any, BinaryIO
 
 import numpy as np
 import torch
@@ -29,7 +28,9 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
+from replayaudit.record.files import reading
 from replayaudit.settings import FROM_SCRATCH
+from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import copies, shards
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.shared import DIFFERS, agree
@@ -46,12 +47,12 @@ Read = Callable[[int], tuple[dict[str, Any], str, dict[str, Any]]]
 _HELD, _CHANCE = "the tensors that it holds", "chance."
 
 
-def is_needed(world: World, path: Path) -> bool:
+def is_needed(world: World, path: Place) -> bool:
     """Whether the checkpoint is of another number of ranks. All ranks call it."""
     return bool(world.side_channel.all_reduce(b"y" * _has_other_ranks(world, path), max))
 
 
-def is_anothers_start(world: World, path: Path) -> bool:
+def is_anothers_start(world: World, path: Place) -> bool:
     """Whether it is the run's checkpoint 0, of another number of ranks.
 
     The job then begins anew and loses nothing. A proof from step 0 begins with what the script
@@ -61,7 +62,7 @@ def is_anothers_start(world: World, path: Path) -> bool:
     return bool(is_first) and _has_other_ranks(world, path)
 
 
-def _has_other_ranks(world: World, path: Path) -> bool:
+def _has_other_ranks(world: World, path: Place) -> bool:
     with contextlib.suppress(ValueError):  # Loading it says what is wrong.
         return bool(checkpoint.read_manifest(path)["ranks"] != world.group.size)
     return False
@@ -70,7 +71,7 @@ def _has_other_ranks(world: World, path: Path) -> bool:
 def load(
     world: World,
     state: State,
-    path: Path,
+    path: Place,
     read: Read,
     check_data: bool,
     unreadable: tuple[type[Exception], ...],
@@ -256,17 +257,12 @@ def _cut_anew(value: Any, weights: list[dict[str, Any]]) -> Any:
     return value | {"placed": alike[0]["placed"], "local": value["local"] | part}
 
 
-def _load_tensors(path: Path, rank: int, state: State) -> None:
-    """Reads only the files that hold some of this rank's part."""
+def _load_tensors(path: Place, rank: int, state: State) -> None:
+    """Reads only the files that hold some of this rank's part, each in one pass."""
     listing, tensors, state.loaded_pieces = formats.read_metadata(path), state.tensors(), []
     places = listing.storage_data.items()
-    files = {(i.fqn, *i.offset): path / Path(at.relative_path).name for i, at in places}
-
-    @functools.cache
-    def records_in(source: Path) -> dict[str, Record]:
-        with open(source, "rb") as file:
-            return {record.key: record for record in shards.read_index(file).records}
-
+    files = {(i.fqn, *i.offset): path / PurePath(at.relative_path).name for i, at in places}
+    wanted: dict[Place, dict[str, Any]] = {}
     for name, mine in copies.chunks_of(tensors, rank).items():
         entry, part, filled = listing.state_dict_metadata[name], local(tensors[name]).detach(), 0
         saved = list(entry.size), entry.properties.dtype, mine.sizes
@@ -274,24 +270,28 @@ def _load_tensors(path: Path, rank: int, state: State) -> None:
             raise ValueError(f"its {name} has another shape or type")
         for chunk in entry.chunks:
             if overlap := formats.overlap(mine.offsets, mine.sizes, chunk):
-                source, (here, there) = files[name, *chunk.offsets], overlap
-                record = records_in(source)[name]
-                if (record.offsets, record.sizes) != (list(chunk.offsets), list(chunk.sizes)):
-                    raise ValueError(f"its files differ on where {name} lies; start again")
-                meant = _copy_piece(source, record, there, part[here], state.device)
-                state.loaded_pieces.append((name, here, meant))
-                filled += part[here].numel()
+                wanted.setdefault(files[name, *chunk.offsets], {})[name] = chunk, *overlap
+                filled += part[overlap[0]].numel()
         if filled != part.numel():
             raise ValueError(f"its parts of {name} do not fit together")
+    for source, pieces in wanted.items():
+        with reading(source) as file:
+            records = {record.key: record for record in shards.read_index(file).records}
+            for name in sorted(pieces, key=lambda each: records[each].start):
+                record, (chunk, here, there) = records[name], pieces[name]
+                if (record.offsets, record.sizes) != (list(chunk.offsets), list(chunk.sizes)):
+                    raise ValueError(f"its files differ on where {name} lies; start again")
+                into = local(tensors[name]).detach()[here]
+                meant = _copy_piece(file, record, there, into, state.device)
+                state.loaded_pieces.append((name, here, meant))
 
 
 def _copy_piece(
-    source: Path, record: Record, piece: tuple[slice, ...], into: Tensor, device: torch.device
+    file: BinaryIO, record: Record, piece: tuple[slice, ...], into: Tensor, device: torch.device
 ) -> int:
     """Returns the fingerprint of the piece as it was voted on, which `into` has now."""
     for _ in range(TRIES):
-        with open(source, "rb") as file:
-            values = shards.read(file, record)
+        values = shards.read(file, record)
         into.copy_(values[piece])
         meant = fingerprint_of(values[piece].to(into.device))
         # The whole comes last, so that it also speaks for what the piece was taken from.

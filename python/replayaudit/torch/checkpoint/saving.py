@@ -12,21 +12,28 @@ import logging
 import pickle
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
-from pathlib import Path
 from statistics import mode
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import torch
 import xxhash
 from torch import Tensor
 
-from replayaudit import reporting
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
+from replayaudit.group import reporting
 from replayaudit.group.world import World
 from replayaudit.job import PRIME
 from replayaudit.record import checkpoint
-from replayaudit.record.files import sync_folder, write_file
+from replayaudit.record.files import (
+    delete_file,
+    make_folder,
+    read_file,
+    reading,
+    sync_folder,
+    write_file,
+)
+from replayaudit.storage import Place, place_of
 from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards, staging
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
@@ -74,6 +81,8 @@ class Snapshot(NamedTuple):
     device: torch.device
     #: Whether all ranks have copied their shares, so that training may go on.
     is_staged: bool
+    #: What else its manifest says.
+    facts: dict[str, Any] = {}  # noqa: RUF012
 
     def on_host(self) -> Iterator[tuple[Record, Tensor]]:
         for record, tensor in self.tensors:
@@ -103,7 +112,7 @@ def snapshot(
     return Snapshot(plan, live, faithful, state.device, is_staged=False)
 
 
-def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
+def store(world: World, share: Snapshot, path: Place, rescue: bool) -> Written:
     """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
 
     If the files do not hold the state that was voted on, or cannot be written, it is tainted.
@@ -127,7 +136,7 @@ def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
     return Written(False, bool(full), miscopied, damaged)
 
 
-def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
+def _own_fault(path: Place, rank: int, share: Snapshot) -> str:
     """A writer reads its own file, so that it does not answer for a faulty reader.
 
     The file ends with a hash of the bytes as they were in memory. If that fits, the storage is not
@@ -136,12 +145,10 @@ def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
     """
     fault = "damaged"
     try:
-        with open(path / shards.file_name(rank), "rb") as file:
-            shards.check(path / shards.file_name(rank))
-            fault = "miscopied"
-            index = shards.read_index(file)
-            if share.faithful and _holds_verified_state(file, index, share.device):
-                return ""
+        _, unmatched = _scan(own := path / shards.file_name(rank), share.device)
+        fault = "miscopied"
+        if share.faithful and _match_when_read_again(own, unmatched, share.device):
+            return ""
     except (*_UNREADABLE, *_SHORT) as error:
         if isinstance(error, (OSError, *_SHORT)) and not isinstance(error, FileNotFoundError):
             log.warning("cannot read %s: %s", path, error)
@@ -150,8 +157,8 @@ def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
 
 
 def resume(
-    world: World, state: State, choose: Callable[[], Path | None], check_data: bool
-) -> Path | None:
+    world: World, state: State, choose: Callable[[], Place | None], check_data: bool
+) -> Place | None:
     """Loads the checkpoint that `choose` gives, and returns its path. All ranks call it.
 
     If it is damaged it is marked, so that `replayaudit resume` passes it over, and `choose` is
@@ -165,7 +172,7 @@ def resume(
     return path
 
 
-def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
+def load(world: World, state: State, path: Place) -> tuple[Lineage, str]:
     """Loads this rank's part. Returns the lineage, and what went wrong or "". All ranks call it.
 
     The caller must then compare the state's fingerprint with the lineage's.
@@ -174,7 +181,7 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     return (world.lineage, damage) if damage else _load(world, state, path, check_data=False)
 
 
-def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
+def read_start(world: World, device: torch.device, path: Place) -> tuple[Lineage, dict[str, Any]]:
     """Reads a checkpoint's lineage and this rank's `small_state`, and loads nothing into the job.
 
     All ranks call it. Raises SetupError if the checkpoint is damaged.
@@ -190,12 +197,12 @@ def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage,
     return lineage, small_state
 
 
-def _read_small_state(path: Path, rank: int) -> bytes:
+def _read_small_state(path: Place, rank: int) -> bytes:
     """A rank's pickle. The file was hashed in an earlier reading, and this one may differ.
 
     The tensors need no such check, as the first tally compares the whole state with the lineage.
     """
-    with open(path / shards.file_name(rank), "rb") as file:
+    with reading(path / shards.file_name(rank)) as file:
         record = shards.read_index(file).records[0]
         blob = shards.read(file, record)
     if _steady_fingerprint(blob) != record.fingerprint:
@@ -288,7 +295,7 @@ def _unpack(blob: bytes, device: torch.device) -> Any:
     return formats.load(io.BytesIO(blob), map_location=here)
 
 
-def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSError]]:
+def _write(world: World, path: Place, share: Snapshot) -> tuple[bytes, list[OSError]]:
     """Writes this rank's files. Returns the manifest, and the errors met. All ranks call it.
 
     A failure raises nothing, since reading back will show it.
@@ -297,12 +304,12 @@ def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSErr
     errors: list[OSError] = []
 
     def write_shard() -> tuple[bytes, str, int]:
-        path.mkdir(parents=True, exist_ok=True)
+        make_folder(path, parents=True)
         describe = partial(metadata.entries, rank, share.plan.shared)
         return shards.write(path / shards.file_name(rank), share.on_host(), describe)
 
     def seal() -> None:
-        (path / checkpoint.DAMAGED).unlink(missing_ok=True)
+        delete_file(path / checkpoint.DAMAGED)
         write_file(path / checkpoint.MANIFEST, manifest)
         sync_folder(path.parent)
 
@@ -317,7 +324,7 @@ def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSErr
     other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
     slots = Slots(world.group.size, sums["first"], other_bytes)
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
-    whose = {"key": world.key.hex(), "run_name": world.spool.run}
+    whose = {"key": world.key.hex(), "run_name": world.spool.run, **share.facts}
     manifest = checkpoint.manifest_text(
         world.lineage, ranks=slots.ranks, slots=slots[1:], **whose, **facts
     )
@@ -334,7 +341,7 @@ def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSErr
 
 
 @contextlib.contextmanager
-def _warn_if_unwritable(path: Path, errors: list[OSError]) -> Iterator[None]:
+def _warn_if_unwritable(path: Place, errors: list[OSError]) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -342,7 +349,7 @@ def _warn_if_unwritable(path: Path, errors: list[OSError]) -> Iterator[None]:
         errors.append(error)
 
 
-def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> list[File]:
+def _read_back(world: World, share: Snapshot, path: Place, manifest: bytes) -> list[File]:
     """Each rank checks what a rank on another host wrote. Returns the files to report.
 
     For a small checkpoint those are all files, so that the service can recheck them later. For a
@@ -352,10 +359,8 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
     shard, wrong = File(name=shards.file_name(writer)), list[File]()
 
     def compare() -> None:
-        with open(path / shard.name, "rb") as file:
-            shard.digest, shard.size_bytes = shards.check(path / shard.name)
-            index = shards.read_index(file)
-            shard.matches = _holds_verified_state(file, index, share.device)
+        (shard.digest, shard.size_bytes, index), unmatched = _scan(path / shard.name, share.device)
+        shard.matches = _match_when_read_again(path / shard.name, unmatched, share.device)
         wrong[:] = [File(name=metadata.NAME)]
         found = metadata.check(path, _slots(facts), writer, *index.entries)
         if found == metadata.entries(writer, share.plan.shared, index.records):
@@ -383,22 +388,41 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
     return list(Checkpoint.FromString(listed).files)
 
 
-def _holds_verified_state(file: Any, index: shards.Index, device: torch.device) -> bool:
-    def take(record: Record) -> Fingerprint:
-        with unwatched():
-            values = shards.read(file, record)
-            return staging.fingerprint_on(values.device if record.on_cpu else device, values)
+def _scan(path: Place, device: torch.device) -> tuple[shards.Checked, list[Record]]:
+    """Hashes a rank's file and fingerprints its tensors, in one pass. Raises DamageError.
 
-    records = index.records
-    for _ in range(TRIES):
-        found = resolved([take(record) for record in records])
-        records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
+    It also returns the records that it did not find to hold the verified values.
+    """
+    taken: dict[str, Fingerprint] = {}
+
+    def look(file: BinaryIO, record: Record) -> None:
+        with contextlib.suppress(Exception):  # The hash will tell of damage, or a second reading.
+            taken[record.key] = _fingerprint_in(file, record, device)
+
+    checked = shards.check(path, look)
+    found = dict(zip(taken, resolved(list(taken.values())), strict=True))
+    return checked, [e for e in checked.contents.records if found.get(e.key) != e.fingerprint]
+
+
+def _match_when_read_again(path: Place, records: list[Record], device: torch.device) -> bool:
+    """This rank may have read or fingerprinted right bytes wrongly."""
+    for _ in range(TRIES - 1):
+        if records:
+            with reading(path) as file:
+                found = resolved([_fingerprint_in(file, record, device) for record in records])
+            records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
     return not records
 
 
-def _hashed(path: Path) -> File:
+def _fingerprint_in(file: BinaryIO, record: Record, device: torch.device) -> Fingerprint:
+    with unwatched():
+        values = shards.read(file, record)
+        return staging.fingerprint_on(values.device if record.on_cpu else device, values)
+
+
+def _hashed(path: Place) -> File:
     try:
-        data = persistently(path.read_bytes)
+        data = persistently(partial(read_file, path))
     except OSError:
         return File(name=path.name)
     digest = xxhash.xxh3_128_hexdigest(data)
@@ -419,7 +443,7 @@ def _slots(manifest: dict[str, Any]) -> Slots:
     return Slots(manifest["ranks"], *manifest["slots"])
 
 
-def _find_damage(world: World, path: Path) -> str:
+def _find_damage(world: World, path: Place) -> str:
     """Hashes a checkpoint before it is loaded, some of its files on each rank. All ranks call it.
 
     Damage that a second host sees in the same file is marked in the folder, and described on every
@@ -464,16 +488,16 @@ def _share(world: World, manifest: dict[str, Any], rank: int) -> range:
     return range(rank, manifest["ranks"], world.group.size)
 
 
-def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
+def _check_file(world: World, path: Place, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
     """Returns the sum of the digests of a rank's share, or else its damage. All ranks call it."""
     digests, damage, trouble = 0, "", ""
     try:
         for writer in _share(world, manifest, rank):
-            digests += draw(writer, shards.check(path / shards.file_name(writer))[0])
-            with open(path / shards.file_name(writer), "rb") as file:
-                metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
+            checked = shards.check(path / shards.file_name(writer))
+            digests += draw(writer, checked.digest)
+            metadata.check(path, _slots(manifest), writer, *checked.contents.entries)
     except FileNotFoundError as error:
-        damage = f"{world.chip.name} found that {Path(error.filename).name} is missing"
+        damage = f"{world.chip.name} found that {place_of(str(error.filename)).name} is missing"
     except checkpoint.DamageError as error:
         damage = f"{world.chip.name} found that {error}"
     except _UNREADABLE as error:
@@ -482,7 +506,7 @@ def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -
     return "" if damage else str(digests % PRIME), damage
 
 
-def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lineage, str]:
+def _load(world: World, state: State, path: Place, check_data: bool) -> tuple[Lineage, str]:
     def read(rank: int) -> Any:
         return _unpack(_read_small_state(path, rank), state.device)
 
@@ -500,7 +524,7 @@ def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lin
         return world.lineage, str(checkpoint.unusable(path, error))
 
 
-def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
+def _load_tensors(path: Place, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
     if unknown := tensors.keys() ^ sources.keys():
         raise ValueError(f"it and this job do not both have {min(unknown)}")
     wanted: dict[int, dict[str, Tensor]] = {}
@@ -511,10 +535,10 @@ def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: An
         if (part := local(tensors[name])).numel():
             wanted.setdefault(writer, {})[name if shared else f"rank.{rank}.{name}"] = part
     for writer, parts in wanted.items():
-        with open(path / shards.file_name(writer), "rb") as file:
+        with reading(path / shards.file_name(writer)) as file:
             records = {record.key: record for record in shards.read_index(file).records}
-            for key, part in parts.items():
-                values = shards.read(file, records[key])
+            for key in sorted(parts, key=lambda each: records[each].start):
+                values, part = shards.read(file, records[key]), parts[key]
                 if (values.dtype, values.shape) != (part.dtype, part.shape):
                     raise ValueError(f"its {key} is {values.dtype} of shape {list(values.shape)}")
                 part.detach().copy_(values)

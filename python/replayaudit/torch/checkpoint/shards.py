@@ -4,20 +4,24 @@ It holds the tensors as `torch.distributed.checkpoint` stores them, one `torch.s
 Then come an index of them in JSON, the index's length, and a hash of all that goes before.
 """
 
+import contextlib
 import ctypes
+import io
+import itertools
 import json
 import os
-from collections.abc import Callable, Iterable
-from pathlib import Path
-from typing import Any, NamedTuple, cast
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, BinaryIO, NamedTuple, cast
 
 import torch
 import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
+from replayaudit.record.files import reading, writing
+from replayaudit.storage import Place, Url
 from replayaudit.torch.internals.unpickling import without_crcs
-from replayaudit.torch.state.formats import load_part
+from replayaudit.torch.state.formats import at_hand, load_part
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 #: The disk is told to begin on each so many bytes, and so works while the next are hashed.
@@ -44,19 +48,27 @@ class Index(NamedTuple):
     entries: tuple[int, str]
 
 
+class Checked(NamedTuple):
+    """A file whose bytes are those that its writer hashed."""
+
+    digest: str
+    size_bytes: int
+    contents: Index
+
+
 def file_name(rank: int) -> str:
     return f"__{rank}_0.distcp"
 
 
 def write(
-    path: Path, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
+    path: Place, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
 ) -> tuple[bytes, str, int]:
     """Writes the file. Returns the result of `entries` for it, its digest, and its size.
 
     The tensors must come from `staging.copy_out`.
     """
     records = []
-    with open(path, "wb") as file, without_crcs():  # The file has a hash of its own.
+    with _creating(path) as file, without_crcs():  # The file has a hash of its own.
         sink = _HashingSink(file)
         for record, values in tensors:
             start = file.tell()
@@ -68,9 +80,20 @@ def write(
         sink.write(index + len(index).to_bytes(_LENGTH_BYTES, "little"))
         sink.write(sink.digest.digest())
         sink.raise_error()
-        file.flush()
-        os.fsync(file.fileno())
         return mine, sink.digest.hexdigest(), file.tell()
+
+
+@contextlib.contextmanager
+def _creating(path: Place) -> Iterator[BinaryIO]:
+    """A disk's file needs no draft, and a rename by each rank would queue for their one folder."""
+    if isinstance(path, Url):
+        with writing(path) as file:
+            yield file
+    else:
+        with open(path, "wb") as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
 
 
 class _HashingSink:
@@ -87,7 +110,7 @@ class _HashingSink:
             for start in range(0, 0 if self._error else len(whole), _PIECE_BYTES):
                 self.digest.update(piece := whole[start : start + _PIECE_BYTES])
                 self._unsent_bytes += self._file.write(piece)
-                if self._unsent_bytes >= _PIECE_BYTES:
+                if self._unsent_bytes >= _PIECE_BYTES and isinstance(self._file, io.BufferedWriter):
                     to_the_end = ctypes.c_int64(0), ctypes.c_int64(0)
                     _sync_file_range(self._file.fileno(), *to_the_end, _SYNC_FILE_RANGE_WRITE)
                     self._unsent_bytes = 0
@@ -102,27 +125,50 @@ class _HashingSink:
             raise self._error
 
 
-def check(path: Path) -> tuple[str, int]:
-    """Reads all of the file. Returns its digest and size, or raises DamageError."""
+def check(path: Place, look: Callable[[BinaryIO, Record], None] | None = None) -> Checked:
+    """Reads all of the file in one pass. Raises DamageError if it is not as it was written.
+
+    `look` may `read` each tensor on the way, and so before it is known to be undamaged.
+    """
     digest = xxhash.xxh3_128()
-    with open(path, "rb") as file:
-        left = os.fstat(file.fileno()).st_size - _HASH_BYTES
+
+    def add(file: BinaryIO, start: int, left: int) -> None:
+        file.seek(start)
         while left > 0 and (data := file.read(min(left, _READ_BYTES))):
             digest.update(data)
             left -= len(data)
+
+    with reading(path) as file:
+        end, done = file.seek(0, os.SEEK_END) - _HASH_BYTES, 0
+        for record in _unchecked_records(file, end) if look else ():
+            part, start = at_hand(file, done, record.length)
+            add(part, start, record.length)
+            look and look(part, record._replace(start=start))
+            done += record.length
+        add(file, done, end - done)
         if (written := file.read()) != digest.digest():
             raise DamageError(
                 f"{path.name} is damaged: its tensors are not those that were voted on"
             )
         digest.update(written)
-        return digest.hexdigest(), file.tell()
+        return Checked(digest.hexdigest(), file.tell(), read_index(file))
+
+
+def _unchecked_records(file: BinaryIO, end: int) -> list[Record]:
+    """Those of an index that may be damaged, if they lie one after another within the file."""
+    with contextlib.suppress(ValueError, TypeError):
+        records = read_index(file).records if end >= _LENGTH_BYTES else []
+        ends = list(itertools.accumulate((each.length for each in records), initial=0))
+        if all(type(each.length) is int and each.length > 0 for each in records):
+            return records if ends[:-1] == [e.start for e in records] and ends[-1] <= end else []
+    return []
 
 
 def read_index(file: Any) -> Index:
     end = file.seek(-_LENGTH_BYTES - _HASH_BYTES, os.SEEK_END)
     length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
     file.seek(max(0, end - length))
-    records, (size_bytes, digest) = json.loads(file.read(min(length, end)))
+    records, (size_bytes, digest) = json.loads(file.read(length if length <= end else 0))
     return Index([Record(*each) for each in records], (size_bytes, digest))
 
 

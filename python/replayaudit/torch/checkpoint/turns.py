@@ -2,20 +2,54 @@
 
 A checkpoint from the middle of a turn mixes two steps: it may have the new weights and the old
 schedule. Nothing says where a script has left. But whatever changes in every turn must have changed
-in a whole one.
+in a whole one. A turn that passes this test may still lack something rare, such as an epoch's
+schedule. So its checkpoint is noted as `Left`. It can be loaded, proved and delivered. But if the
+job has anything that changes only now and then, it trains on from there only by a person's order.
 """
 
+import contextlib
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch import Tensor
 
+from replayaudit.record import checkpoint
+from replayaudit.storage import Place
 from replayaudit.torch import internals
 from replayaudit.torch.state.objects import whole_fingerprint
 
 #: It learns from so many first turns, and then from one in so many. A GPU is waited for in those.
 FIRST_TURNS, ONE_IN = 16, 256
 _SETTINGS = "the optimizer's settings"
+
+
+class Left(NamedTuple):
+    """A manifest's note that the script never asked for the turn after that step's."""
+
+    #: The name of the checkpoint before it.
+    previous: str
+    #: Something that does not change in every turn, and so may have missed a change, or "".
+    rare: str
+
+    @classmethod
+    def of(cls, path: Place) -> "Left | None":
+        with contextlib.suppress(
+            ValueError, KeyError, TypeError
+        ):  # Loading it will show any damage.
+            return cls(**checkpoint.read_manifest(path)["left"])
+        return None
+
+    def facts(self) -> dict[str, Any]:
+        return {"left": self._asdict()}
+
+    def refusal(self, path: Place) -> str:
+        """Why a job must take no step from that checkpoint, or ""."""
+        return self.rare and (
+            f"the script left its loop in the last step of {path}, and {self.rare} may have missed "
+            "a change. If it leaves only at the end of its body, set "
+            "REPLAYAUDIT_ACCEPT_LEFT_TURN=1. Or go back, by setting REPLAYAUDIT_RESUME to "
+            f"{path.parent / self.previous}"
+        )
 
 
 class Turns:
@@ -26,10 +60,15 @@ class Turns:
         #: What has changed in every turn that it has learned from. None before the first.
         self._changing: set[str] | None = None
         self._began: dict[str, int] = {}
+        self._first_settings = 0
         #: Whether the script has written weights after the optimizer's step, as by a clamp: in each
         #: turn that it has learned from, and in one that it has left.
         self._writes: bool | None = None
         self._has_written = False
+
+    def note_first_settings(self, settings: Any) -> None:
+        """Call it with the optimizers' settings as the script has made them, before any load."""
+        self._first_settings = whole_fingerprint(settings)
 
     def begin(self, small_state: Mapping[str, Any]) -> None:
         """Call it as each turn begins."""
@@ -59,6 +98,17 @@ class Turns:
         names = _parts(began).keys() - {_SETTINGS} if self._changing is None else self._changing
         alike = _fingerprints(began, names).items() & _fingerprints(now, names).items()
         return min((name for name, each in alike if each), default="")
+
+    def rare(self, began: Mapping[str, Any], now: Mapping[str, Any], is_scheduled: bool) -> str:
+        """Names something that this turn has not changed, but that the script may change at times.
+
+        That is any object in `extra`, and the optimizer's settings once they have ever changed,
+        unless a scheduler looks after those.
+        """
+        alike = dict(_fingerprints(began, None).items() & _fingerprints(now, None).items())
+        if alike.get(_SETTINGS) == self._first_settings or is_scheduled:
+            alike.pop(_SETTINGS, None)
+        return min(alike, default="")
 
 
 def _is_learned_from(turn: int) -> bool:

@@ -8,11 +8,13 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path, PosixPath
 
-from safetensors.torch import load_file
+from safetensors.torch import load, load_file
 from torch import Tensor
 
+from replayaudit.record.files import files_in, is_file, read_file
+from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import ownership
-from replayaudit.torch.delivery.description import Description
+from replayaudit.torch.provenance.description import Description
 from replayaudit.torch.state import formats
 
 #: Each tensor by its name, as a function that reads it.
@@ -35,7 +37,7 @@ class Model:
 
     format: str
     #: Files to copy, each with the digest that its checkpoint's manifest has for it, if any.
-    copies: dict[str, tuple[Path, str]] = dataclasses.field(default_factory=dict)
+    copies: dict[str, tuple[Place, str]] = dataclasses.field(default_factory=dict)
     weights: Weights = dataclasses.field(default_factory=dict)
     texts: dict[str, str] = dataclasses.field(default_factory=dict)
     #: The names of the files that hold no weights, and that the grade says nothing of.
@@ -43,16 +45,16 @@ class Model:
     remarks: list[str] = dataclasses.field(default_factory=list)
 
 
-def as_saved(path: Path) -> Model:
+def as_saved(path: Place) -> Model:
     """All of the checkpoint but its manifest, which has the run's key."""
     manifest = ownership.manifest_of(path)
     if "files" in manifest:
         return Model(AS_SAVED, _certified_files(path))
-    own = (each for each in path.iterdir() if each.suffix in (".distcp", ".bin"))
-    return Model(AS_SAVED, {e.name: (e, "") for e in (*own, *path.glob(".metadata"))})
+    own = (e for e in files_in(path) if e.suffix in (".distcp", ".bin") or e.name == ".metadata")
+    return Model(AS_SAVED, {each.name: (each, "") for each in own})
 
 
-def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
+def model_in(path: Place, described: Description, relatives: Sequence[Place]) -> Model:
     """`relatives` are other checkpoints of the same training, which may have its settings."""
     manifest = ownership.manifest_of(path)
     files = manifest.get("files", {})
@@ -64,7 +66,7 @@ def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> M
         weights = _of_loop(path)
     elif "random_states_0.pkl" in files:
         weights = _of_accelerate(path, files.keys())
-    elif path.is_file():
+    elif is_file(path):
         weights = _of_lightning(path)
     elif ".metadata" in files and files.keys().isdisjoint(("common.pt", "metadata.json")):
         weights = {
@@ -88,7 +90,7 @@ def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> M
     return model
 
 
-def _of_loop(path: Path) -> Weights:
+def _of_loop(path: Place) -> Weights:
     tensors = _tensors_in(path)
     for name in tensors:
         if name.startswith("rank.") and name.split(".")[2:3] == ["model"]:
@@ -96,18 +98,19 @@ def _of_loop(path: Path) -> Weights:
     return _within("model.", tensors)
 
 
-def _of_lightning(path: Path) -> Weights:
+def _of_lightning(path: Place) -> Weights:
     mapped = formats.read_torch(path, [PosixPath]).get("state_dict", {})
     return {name: each.clone for name, each in mapped.items() if isinstance(each, Tensor)}
 
 
-def _of_accelerate(path: Path, files: Collection[str]) -> Weights:
+def _of_accelerate(path: Place, files: Collection[str]) -> Weights:
     if any(re.match(r"(pytorch_)?model(_fsdp)?_1\b", name) for name in files):
         raise UnknownLayoutError("it holds several models")
     if f"{_TRAINERS_SHARDS}/.metadata" in files:
         return _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
     if "model.safetensors" in files:
-        saved = load_file(path / "model.safetensors")
+        file = path / "model.safetensors"
+        saved = load_file(file) if isinstance(file, Path) else load(read_file(file))
     elif whole := fnmatch.filter(files, "pytorch_model*.bin"):
         saved = formats.read_torch(path / whole[0])
     else:
@@ -115,7 +118,7 @@ def _of_accelerate(path: Path, files: Collection[str]) -> Weights:
     return {name: each.clone for name, each in saved.items() if isinstance(each, Tensor)}
 
 
-def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
+def _of_trainer(path: Place, described: Description, relatives: Sequence[Place]) -> Model:
     """A proved copy has no settings, and a checkpoint of shards has no safetensors either."""
     files = _certified_files(path)
     own = {
@@ -136,13 +139,13 @@ def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -
         model.format = HUGGING_FACE
     elif not described.names:
         model.remarks.append("No config.json is left. If the model has one, give it with --add.")
-    state = json.loads((path / _TRAINERS_STATE).read_bytes())
+    state = json.loads(read_file(path / _TRAINERS_STATE))
     if (best := state.get("best_global_step")) not in (None, state["global_step"]):
         model.remarks.append(f"Trainer's best model is that of step {best}. For it: --step {best}")
     return model
 
 
-def _settings_in(path: Path) -> dict[str, tuple[Path, str]]:
+def _settings_in(path: Place) -> dict[str, tuple[Place, str]]:
     """It is empty unless all are there as they were saved."""
     try:
         found = {
@@ -156,12 +159,12 @@ def _settings_in(path: Path) -> dict[str, tuple[Path, str]]:
     return found if intact else {}
 
 
-def _certified_files(path: Path) -> dict[str, tuple[Path, str]]:
-    files = ownership.manifest_of(path).get("files", {}).items()
-    return {name: (path if path.is_file() else path / name, each[1]) for name, each in files}
+def _certified_files(path: Place) -> dict[str, tuple[Place, str]]:
+    files, is_single = ownership.manifest_of(path).get("files", {}).items(), is_file(path)
+    return {name: (path if is_single else path / name, each[1]) for name, each in files}
 
 
-def _tensors_in(path: Path) -> Weights:
+def _tensors_in(path: Place) -> Weights:
     """Those of a folder that `torch.distributed.checkpoint` can read, each put together whole."""
     entries, parts = formats.read_metadata(path).state_dict_metadata, formats.read_distributed(path)
     sizes = {name: list(each.size) for name, each in entries.items() if hasattr(each, "chunks")}

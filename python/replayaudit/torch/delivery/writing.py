@@ -6,7 +6,6 @@ that were compared, and the source is read a second time for that comparison.
 
 import hashlib
 import json
-import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,6 +14,8 @@ import torch
 import xxhash
 from torch import Tensor
 
+from replayaudit.record.files import copy_file
+from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.delivery.sources import ADAPTER, Model, UnknownLayoutError, Weights
 
@@ -59,8 +60,8 @@ def _place(out: Path, name: str) -> Path:
     return path
 
 
-def _copy(source: Path, certified: str, path: Path) -> str:
-    shutil.copyfile(source, path)
+def _copy(source: Place, certified: str, path: Path) -> str:
+    copy_file(source, path)
     own, public = xxhash.xxh3_128(), hashlib.sha256()
     with open(path, "rb") as file:
         while data := file.read(_READ_BYTES):

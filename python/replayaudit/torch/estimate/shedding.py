@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 from replayaudit.torch.screen.budget import Costs, Reach, plan_for
 from replayaudit.torch.screen.levels import Shed
-from replayaudit.torch.screen.spending import Spending
+from replayaudit.torch.step.spending import Spending
 
 #: In the order of `Costs`.
 SHEDS = Shed.GATHERS, Shed.GATHERS | Shed.RESULTS, Shed.GATHERS | Shed.RESULTS | Shed.PRODUCTS

@@ -3,6 +3,7 @@
 Each storage is marked with the calls that its values came from. Small calls are copied, and once a
 batch, the state or Python gets their results they are logged, for a replayer to make again. Larger
 work, such as any pass of a model, is not replayed. It keeps a step in doubt if training goes by it.
+So does work that was not followed, which sources.py finds.
 """
 
 import base64
@@ -11,6 +12,7 @@ import functools
 import re
 import sys
 import threading
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,27 +24,23 @@ import torch
 from torch import Tensor, UntypedStorage
 
 from replayaudit.torch import internals
+from replayaudit.torch.capture import new_threads
 from replayaudit.torch.capture.call import Call, digest_of, generator_for
 from replayaudit.torch.capture.compiled import KERNELS
 from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.capture.overrides import Overrides
 from replayaudit.torch.capture.tracer import Tracer
 from replayaudit.torch.history import feedback
+from replayaudit.torch.history.sources import Source, Sources, is_whole, storages
 from replayaudit.torch.kernels import parcel
-from replayaudit.torch.kernels.fingerprint import (
-    Fingerprint,
-    fingerprints,
-    is_wrapper,
-    local,
-    tensors_in,
-)
+from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprints, local, tensors_in
 from replayaudit.torch.replay.script import is_the_scripts
 from replayaudit.torch.state.training import State, resolved
 
 #: Under this, a step's record has the `Work` before its gradient, and its update's has that after.
 KEY = "between steps"
 #: The most that is copied for one tensor, and the most that is logged in one record.
-MAX_CALLS, MAX_BYTES = 256, 4 << 20
+MAX_CALLS, MAX_BYTES, MAX_SOURCES = 256, 4 << 20, 4096
 _MAX_CALL_BYTES = 1 << 20
 #: These compute nothing. Those that make a new tensor are logged too, if there is room.
 _COPIES = re.compile(
@@ -50,14 +48,21 @@ _COPIES = re.compile(
     r"|(new_)?(zeros|ones|full)(_like)?|lift_fresh_copy|constant_pad_nd|repeat)_?\."
 )
 _TORCH, _AUDIT = f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/"
-_WRAPPERS = "capture/", "internals/", "checkpoint/bare_files.py"
+_WRAPPERS = "capture/", "history/set_up.py", "internals/", "provenance/bare_files.py"
 _ON_THE_WAY = _TORCH, __file__, *(_AUDIT + each for each in _WRAPPERS)
+_THREADING = threading.__file__, str(Path(threading.__file__).with_name("concurrent"))
 #: What runs beneath these is part of the update.
 _UPDATING = re.compile(
     r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/grad_scaler)|/core/optimizer/"
 )
 _TOTAL_NORM = "aten.stack.default", "aten.linalg_vector_norm.default"
-_UNREPLAYED = "work between steps that is too large to replay"
+_UNREPLAYED = "work between steps that is too large to replay, or was not followed"
+_OVERWRITTEN = "a tensor that another thread, or code outside PyTorch, has written"
+#: It hands on a tensor that the host has just filled, as `torch.tensor` does.
+_FRESH = "aten.lift_fresh."
+#: Like a collective, it writes an argument without saying so.
+_COPY_IN = "fsdp.all_gather_copy_in."
+_RESIZE = "aten.resize_."
 
 
 @dataclass(slots=True, eq=False)
@@ -81,6 +86,7 @@ class _Origin(NamedTuple):
     is_shared: bool = False
     #: Whether the last call that wrote it came outside an update.
     is_late: bool = False
+    sources: frozenset[Source] = frozenset()
 
 
 @dataclass(slots=True)
@@ -95,23 +101,33 @@ class Work:
     has_shared: bool = False
     #: The fingerprints of the norms that clipping has given the script, which may pass them on.
     norms: list[Fingerprint] = field(default_factory=list)
+    #: What the calls and the batches began with. Once packed, it has the fingerprints of those
+    #: that a replayer's set-up must have made too.
+    sources: list[Source] = field(default_factory=list)
 
     def add(self, other: "Work") -> None:
         self.calls, self.norms = self.calls + other.calls, self.norms + other.norms
-        self.doubt = self.doubt or other.doubt
+        self.doubt, self.sources = self.doubt or other.doubt, self.sources + other.sources
         self.has_read |= other.has_read
         self.has_shared |= other.has_shared
 
     def packed(self) -> list[Any]:
         """For JSON, in the order of the fields. It waits for the device."""
         calls, norms = [each.packed() for each in self.calls], resolved(list(self.norms))
-        return [calls, self.doubt, self.has_read, self.has_shared, list(map(int, norms))]
+        found = [(each.left, int(each.found)) for each in self.sources]
+        is_overwritten = any(left is not None and int(left) != now for left, now in found)
+        doubt = self.doubt or _OVERWRITTEN * is_overwritten
+        of_set_up = sorted({now for left, now in found if left is None})
+        return [calls, doubt, self.has_read, self.has_shared, list(map(int, norms)), of_set_up]
 
 
 class BetweenSteps:
     def __init__(self, state: State, overrides: Overrides) -> None:
         self._state, self._overrides, self._thread = state, overrides, 0
         self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
+        self.sources = Sources(state)
+        #: What other threads have given to Python or to other ranks.
+        self._of_threads = deque[Work]()
         self._work, self._graphs, self._last = Work(), 0, ""
         #: Whether values that are not replayed have ever gone to other ranks, and to Python.
         self._has_shared = self._has_read = False
@@ -119,19 +135,28 @@ class BetweenSteps:
 
     def start(self) -> None:
         self._thread, self._overrides.on_product = threading.get_ident(), self._note_product
+        with self._guarded():
+            self.sources.start()
         FOLLOWING.begin(self._follow, Tracer(self._overrides, lambda call: call.run()[0]))
         _readers()[:] = [self._note_read]
+        if self._state.device.type == "cpu":  # There even a loader's thread uses the chip.
+            new_threads.follow(self._follow, _is_the_scripts_thread)
 
     def stop(self) -> None:
         self._overrides.on_product = None
+        new_threads.stop(self._follow)
         self._origins.clear()
+        self.sources.clear()
         if FOLLOWING.is_with(self._follow):
             FOLLOWING.end()
             _readers().clear()
 
-    def note_given(self, work: Work, tensors: Iterable[Tensor]) -> None:
-        """Adds to `work` what the tensors come from that a micro-batch is given."""
-        if not self._log(self._origin_of(tensors), work):
+    def note_given(self, work: Work, tensors: list[Tensor], are_a_batch: bool) -> None:
+        """Adds to `work` what the tensors come from that a micro-batch is given.
+
+        A replayer takes only a batch on trust. See ../lookback/setting.py.
+        """
+        if not self._log(self._origin_of(tensors, tensors if are_a_batch else []), work):
             work.add(Work(doubt=f"a batch or a variable that comes from {_UNREPLAYED}"))
 
     def take(self) -> Work:
@@ -141,6 +166,10 @@ class BetweenSteps:
         with self._guarded():
             self._note_state()
         work, self._work = self._work, Work()
+        for _ in range(len(self._of_threads)):
+            work.add(self._of_threads.popleft())
+        if len(work.calls) > MAX_CALLS:
+            work.calls, work.doubt = [], f"values that other threads have had from {_UNREPLAYED}"
         return work
 
     def _note_state(self) -> None:
@@ -154,12 +183,12 @@ class BetweenSteps:
             (rates, lambda _: True),
             (state.extra_tensors(), lambda each: each.is_shared or (each.is_late and is_sharded)),
         ]
-        marked = {id(each): each for each in origins}
+        marked = {id(each): each for ref in origins.keyrefs() if (each := ref()) is not None}
         parts = internals.locals_of(state.tensors().values())
         if not marked.keys().isdisjoint(map(id, map(Tensor.untyped_storage, parts))):
             groups.append((parts, lambda each: each.is_shared))
         for tensors, counts in groups:
-            for each in _storages(internals.locals_of(tensors)):
+            for each in storages(internals.locals_of(tensors)):
                 if marked.pop(id(each), None) is not None:
                     origin = origins.pop(each)
                     if counts(origin) and not self._log(origin, self._work):
@@ -167,20 +196,25 @@ class BetweenSteps:
 
     def _follow(self, call: Call, run: Callable[[], Any]) -> Any:
         is_read = call.operator.func is internals.item and call.args[0].layout is torch.strided
-        if is_read and call.args[0].untyped_storage() not in self._origins:
+        is_plain = is_read and call.args[0].untyped_storage() not in self._origins
+        if is_plain and self.sources.is_claimed(call.args[0]):
             return run()  # An optimizer may read each weight's count of steps.
-        if len(internals.compiled_modules()) != self._graphs:
+        is_here = threading.get_ident() == self._thread
+        if is_here and len(internals.compiled_modules()) != self._graphs:
             self._graphs = len(internals.compiled_modules())
             KERNELS.wrap_new_graphs()
-        origin, kept = _Origin(), None
+        origin, kept, asker = _Origin(), None, _asker()
         with self._guarded(), internals.unwatched():
-            origin, kept = self._before(call)
-        result, last, self._last = run(), self._last, call.operator.name
-        if (last, self._last) == _TOTAL_NORM and _asker() == "update":
-            with self._guarded(), internals.unwatched():
-                self._work.norms += fingerprints([result])
-        if any(origin):
-            with self._guarded(), internals.unwatched():
+            origin, kept = self._before(call, asker)
+        result = run()
+        with self._guarded(), internals.unwatched():
+            if is_here:
+                last, self._last = self._last, call.operator.name
+                if (last, self._last) == _TOTAL_NORM and asker == "update":
+                    self._work.norms += fingerprints([result])
+            if not origin.is_unreplayed:
+                self._account_for(call, result, asker)
+            if any(origin):
                 self._after(call, result, origin, kept)
         return result
 
@@ -192,20 +226,29 @@ class BetweenSteps:
         except Exception as error:
             self._doubt(f"work between steps that could not be followed: {error!r}")
 
-    def _before(self, call: Call) -> tuple[_Origin, KeptCall | None]:
+    @contextlib.contextmanager
+    def _own_work(self) -> Iterator[Work]:
+        """Another thread gets one to itself, so that none waits for a lock."""
+        if threading.get_ident() == self._thread:
+            yield self._work
+        else:
+            yield (work := Work())
+            self._of_threads.append(work)
+
+    def _before(self, call: Call, asker: str) -> tuple[_Origin, KeptCall | None]:
         """What its outputs will come from, and its copy if that is kept."""
         operator = call.operator
-        is_read = operator.func is internals.item
-        if operator.allocates:
+        if operator.allocates or operator.name.startswith(_FRESH):
             return _Origin(), None
-        if not is_read and (asker := _asker()) != "script":
+        if asker != "script":
             if asker == "update" and self._has_shared:
                 self._note_update(call)
             return _Origin(), None
         if operator.written and self._has_read and _is_loading_a_state():
             self._doubt("weights that the script has loaded, which an evaluation may have chosen")
-        tensors = call.tensors()
-        origin = self._origin_of(tensors)
+        origin = self._origin_of(call.tensors(), _read_by(call))
+        is_gathering = "c10d" in operator.name or _COPY_IN in operator.name
+        self.sources.before_write(call.tensors() if is_gathering else call.written())
         if origin.is_unreplayed or not (operator.computes and self._is_on_the_chip(call)):
             return origin, None
         is_copy = bool(_COPIES.match(operator.name))
@@ -215,9 +258,24 @@ class BetweenSteps:
             return origin._replace(calls=origin.calls | {kept}), kept
         return origin if is_copy else _Origin(is_unreplayed=True, is_shared=origin.is_shared), None
 
+    def _account_for(self, call: Call, result: Any, asker: str) -> None:
+        operator = call.operator
+        is_fresh = operator.name.startswith(_FRESH)
+        if asker != "script":  # What an update does with lists ends in the state.
+            if isinstance(result, Tensor) and (operator.computes or operator.allocates or is_fresh):
+                self.sources.note_claimed([result])
+        elif "c10d" in operator.name:  # It may be filled later.
+            self.sources.note_claimed(_received_by(call, result))
+        elif operator.allocates:
+            self.sources.note_allocated(tensors_in(result))
+        elif ".set_." in operator.name:  # as in unpickling
+            self.sources.note_adopted(call.written())
+        elif _fills(call) or is_fresh:
+            self.sources.note_written(call.outputs(result))
+
     def _note_update(self, call: Call) -> None:
         """No other rank's update can vouch for a value that this one has given it."""
-        origins = filter(None, map(self._origins.get, _storages(call.tensors())))
+        origins = filter(None, map(self._origins.get, storages(call.tensors())))
         if any(each.is_shared and each.is_unreplayed for each in origins):
             self._doubt(f"a gradient or a factor that comes from {_UNREPLAYED}")
 
@@ -228,25 +286,34 @@ class BetweenSteps:
             if (states := kept.call.random_state) is not None:
                 states[1] = _generator_of(call).get_state()
         if "c10d" in call.operator.name:
-            is_logged = self._log(origin, self._work)
-            self._work.has_shared |= not is_logged
+            with self._own_work() as work:
+                is_logged = self._log(origin, work)
+                work.has_shared |= not is_logged
             self._has_shared |= not is_logged
             origin = _Origin(is_unreplayed=not is_logged, is_shared=True)
             outputs += call.tensors()
         elif isinstance(result, int | float | complex) or _shape_shows_values(call):
             self._read(origin)
         origin = origin._replace(is_late=FOLLOWING.is_alone)
-        for each in _storages(outputs):
+        for each in storages(outputs):
             self._origins[each] = origin
 
     def _note_read(self, tensor: Tensor) -> None:
-        if FOLLOWING.follower and any(origin := self._origin_of([local(tensor)])):
-            self._read(origin, is_bulk=tensor.numel() > 1)
+        is_elsewhere = threading.get_ident() != self._thread and not internals.in_backward()
+        if (FOLLOWING.follower or is_elsewhere) and _asker() == "script":
+            parts = [local(tensor)]
+            with self._guarded():
+                if not any(each in self._origins for each in storages(parts)):
+                    self.sources.claim_if_a_copy(parts[0])
+                if any(origin := self._origin_of(parts, parts)):
+                    self._read(origin, is_bulk=tensor.numel() > 1)
 
     def _read(self, origin: _Origin, is_bulk: bool = False) -> None:
         """Python gets a value."""
-        if _asker() == "script" and not self._log(origin, self._work):
-            self._work.has_read = self._has_read = True
+        with self._own_work() as work:
+            if self._log(origin, work):
+                return
+            work.has_read = self._has_read = True
             if use := feedback.first_use(list(_frames()), self._callers, is_bulk):
                 self._doubt(f"a value from {_UNREPLAYED}, which the script uses at {use}")
 
@@ -255,13 +322,17 @@ class BetweenSteps:
         if is_unseen and _asker() == "script":
             self._doubt("a product that another thread of the script has computed")
 
-    def _origin_of(self, tensors: Iterable[Tensor]) -> _Origin:
-        found = list(filter(None, map(self._origins.get, _storages(tensors))))
+    def _origin_of(self, tensors: Iterable[Tensor], read: Iterable[Tensor]) -> _Origin:
+        """The bytes of those that are `read` must be accounted for."""
+        found = list(filter(None, map(self._origins.get, storages(tensors))))
         is_shared = any(each.is_shared for each in found)
-        if any(each.is_unreplayed for each in found):
+        sources = None if any(each.is_unreplayed for each in found) else self.sources.read(read)
+        if sources is not None:
+            sources.update(s for each in found for s in each.sources if not s.is_logged)
+        if sources is None or len(sources) > MAX_SOURCES:
             return _Origin(is_unreplayed=True, is_shared=is_shared)
         calls = (call for each in found for call in each.calls if not call.is_logged)
-        return _Origin(frozenset(calls), False, is_shared)
+        return _Origin(frozenset(calls), False, is_shared, sources=frozenset(sources))
 
     def _log(self, origin: _Origin, work: Work) -> bool:
         """Returns whether a replay will repeat all that the values came from."""
@@ -273,10 +344,15 @@ class BetweenSteps:
         for each in new:
             each.is_logged = True
         work.calls += new
+        for source in (each for each in origin.sources if not each.is_logged):
+            source.settle()
+            source.is_logged = True
+            work.sources.append(source)
         return True
 
     def _doubt(self, reason: str) -> None:
-        self._work.doubt = self._work.doubt or reason
+        with self._own_work() as work:
+            work.doubt = work.doubt or reason
 
     def _is_on_the_chip(self, call: Call) -> bool:
         return self._state.device.type in _devices(call)
@@ -322,9 +398,27 @@ def _devices(call: Call) -> set[str]:
     return (found | {torch.device(asked).type} if asked else found) or {"cpu"}
 
 
-def _storages(tensors: Iterable[Tensor]) -> Iterator[UntypedStorage]:
-    plain = (each for each in tensors if each.layout is torch.strided)
-    return (each.untyped_storage() for each in plain if not is_wrapper(type(each)))
+def _fills(call: Call) -> bool:
+    """Whether it gives its outputs new bytes. `set_` only points a tensor to other memory."""
+    name = call.operator.name
+    return (call.operator.computes and ".set_." not in name) or name.startswith((_COPY_IN, _RESIZE))
+
+
+def _read_by(call: Call) -> list[Tensor]:
+    """The tensors whose values it uses. A view uses none, nor does a copy use all it replaces."""
+    operator = call.operator
+    if not (_fills(call) or operator.func is internals.item or "c10d" in operator.name):
+        return []
+    if "_functional.wait_tensor" in operator.name or "_like." in operator.name:
+        return []
+    replaced = filter(is_whole, call.written()) if _COPIES.match(operator.name) else ()
+    unread = set(map(id, replaced))
+    return [each for each in call.tensors() if id(each) not in unread]
+
+
+def _received_by(call: Call, result: Any) -> list[Tensor]:
+    is_functional = "functional" in call.operator.name
+    return tensors_in(result if is_functional else call.args[0])
 
 
 def _frames() -> Iterator[FrameType]:
@@ -344,6 +438,13 @@ def _is_loading_a_state() -> bool:
     while frame and frame.f_code.co_filename.startswith(_ON_THE_WAY):
         is_loading, frame = is_loading or frame.f_code.co_name == "load_state_dict", frame.f_back
     return is_loading and is_the_scripts(frame.f_globals.get("__name__"))
+
+
+def _is_the_scripts_thread() -> bool:
+    """Call it as one is started. The audit's own pools start theirs through Python's library."""
+    names = (each.f_code.co_filename for each in _frames())
+    first = next((each for each in names if not each.startswith(_THREADING)), "")
+    return _kind_of_file(first) == "script"
 
 
 def _asker() -> str:

@@ -57,9 +57,9 @@ class Slice:
     has_begun: bool = False
 
 
-def free_bytes_at(folder: Path) -> float | None:
-    """None if the disk does not answer soon."""
-    found: list[float] = []
+def _free_bytes_at(folder: Path) -> int:
+    """0 if the disk does not answer soon."""
+    found: list[int] = []
 
     def look() -> None:
         with contextlib.suppress(OSError, StopIteration):
@@ -68,7 +68,7 @@ def free_bytes_at(folder: Path) -> float | None:
 
     (thread := threading.Thread(target=look, name="replayaudit log", daemon=True)).start()
     thread.join(_LOOKING_S)
-    return found[0] if found else None
+    return found[0] if found else 0
 
 
 def _last_steps(volumes: list[Volume]) -> Iterator[tuple[Volume, int]]:
@@ -119,12 +119,14 @@ class LogWriter:
         #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
         self._taken, self._done = (0, 0), (0, 0)
         self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
+        #: What this rank's files may take, or None until the thread has looked.
+        self._room_bytes: int | None = None
         # Only the thread uses the rest.
         self._before: tuple[Slice, list[Bytes]] | None = None
         self._packer = zstandard.ZstdCompressor(1)
         self._file: BinaryIO | None = None
         self._sizes: dict[Volume, int] | None = None
-        self._last_step = self._room_bytes = self._most_bytes = 0
+        self._last_step = self._most_bytes = 0
         self._needs_whole = False
         self._looked_s, self._synced_s = -SPACE_S, time.monotonic()
         self._thread = threading.Thread(target=self._run, name="replayaudit log", daemon=True)
@@ -132,6 +134,12 @@ class LogWriter:
 
     def problem(self) -> str:
         return f"it has gaps: {self.gap}" if self.gap else ""
+
+    def room_bytes(self) -> int:
+        """What this rank's files may take, by the last look at its disk."""
+        if self._room_bytes is not None:
+            return self._room_bytes
+        return int(self._room_in(_free_bytes_at(self._log), self.share) / self._ranks)
 
     def is_behind(self) -> bool:
         steps, size_bytes = (a - b for a, b in zip(self._taken, self._done, strict=True))
@@ -305,7 +313,7 @@ class LogWriter:
         if not (self._file and self._sizes):
             return False
         size_bytes = next(reversed(self._sizes.values()))
-        return step % VOLUME_STEPS == 1 or size_bytes > VOLUME_SHARE * self._room_bytes
+        return step % VOLUME_STEPS == 1 or size_bytes > VOLUME_SHARE * self.room_bytes()
 
     def _make_room(self, step: int, size_bytes: int) -> dict[Volume, int]:
         """Deletes the oldest files, and returns the rest. Raises OSError if that is not enough."""
@@ -321,7 +329,7 @@ class LogWriter:
             self._looked_s = time.monotonic()
         ends = dict(_last_steps(list(sizes)))
         is_old = min(ends.values(), default=step) <= step - KEPT_STEPS
-        used_bytes, room_bytes = sum(sizes.values()) + size_bytes, self._room_bytes
+        used_bytes, room_bytes = sum(sizes.values()) + size_bytes, self.room_bytes()
         if not (is_old or used_bytes > room_bytes):
             return sizes
         needed, newest = self.in_doubt(), next(reversed(sizes), None)

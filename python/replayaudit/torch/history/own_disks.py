@@ -11,6 +11,7 @@ import hashlib
 import http.client
 import itertools
 import json
+import shutil
 import ssl
 import subprocess
 import threading
@@ -18,13 +19,14 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record.files import write_file
+from replayaudit.record.files import files_in, read_file, write_file
 from replayaudit.record.spool import find_command
+from replayaudit.storage import Place, SomePlace
 from replayaudit.torch.history import log_files
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
@@ -36,11 +38,13 @@ ADDRESS = "address"
 TIMEOUT_S, PAUSE_S = 20.0, 0.25
 #: The most that one request adds to a copy.
 _PART_BYTES = 16 << 20
+#: In a place that the user has not chosen, a log goes once nothing was written to it for so long.
+ABANDONED_S = 14 * 24 * 3600
 
 
-def folder_of(log: Path, host: str) -> Path:
+def folder_of(log: SomePlace, host: str) -> SomePlace:
     """Several hosts may be posed by one machine."""
-    return log / digest(host).hex()
+    return cast(SomePlace, log / digest(host).hex())
 
 
 def next_hosts(chips: Iterable[Chip]) -> dict[str, str]:
@@ -49,10 +53,20 @@ def next_hosts(chips: Iterable[Chip]) -> dict[str, str]:
     return dict(zip(hosts, hosts[1:] + hosts[:1], strict=True))
 
 
+def delete_abandoned(log: Path, host: str) -> None:
+    """Deletes this host's part of the other runs' logs beside that one, if they are old."""
+    for other in (each for each in log.parent.glob("replay-log-*") if each != log):
+        with contextlib.suppress(OSError):
+            files = (folder := folder_of(other, host)), *folder.glob("*/*")
+            if max(each.stat().st_mtime for each in files) < time.time() - ABANDONED_S:
+                shutil.rmtree(folder)
+                other.rmdir()
+
+
 class Server:
     """Starts this host's. One that finds another at work ends at once."""
 
-    def __init__(self, folder: Path, run: Path, notes: Path, address: str) -> None:
+    def __init__(self, folder: Path, run: Place, notes: Place, address: str) -> None:
         self._folder, self._address, self._next_s = folder, address, 0.0
         self._options = [f"--secret={run / 'secret'}", f"--notes={notes}", f"--listen={address}"]
         self._process: subprocess.Popen[bytes] | None = None
@@ -74,7 +88,7 @@ class Server:
 class Remote:
     """Another host's folder, as a `log_files.Source`. Its methods raise OSError."""
 
-    def __init__(self, host: str, secret: bytes, notes: Iterable[Path]) -> None:
+    def __init__(self, host: str, secret: bytes, notes: Iterable[Place]) -> None:
         self._host, self._notes = host, [folder_of(each, host) for each in notes]
         self._token = "Bearer " + hashlib.sha256(b"replay log" + secret).hexdigest()
         self._lock, self._connection = threading.Lock(), list[http.client.HTTPSConnection]()
@@ -133,10 +147,10 @@ class Remote:
     def _connections(self) -> Iterator[http.client.HTTPSConnection]:
         if self._connection:
             yield self._connection.pop()
-        for path in (path for folder in self._notes for path in folder.glob("*.json")):
+        for path in (path for folder in self._notes for path in files_in(folder, "*.json")):
             with contextlib.suppress(OSError, ValueError, LookupError, http.client.InvalidURL):
                 note, pinned = (
-                    json.loads(path.read_bytes()),
+                    json.loads(read_file(path)),
                     ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
                 )
                 pinned.check_hostname = False
@@ -229,6 +243,10 @@ class OwnDiskWriter(LogWriter):
         server = Server(folder, run, run / NOTES, address) if world.rank == self._here[0] else None
         self._copier = Copier(folder, launch, world.rank, to, server)
         super().__init__(folder, world.key, launch, world.rank, 2 * len(self._here), heading, width)
+
+    def delete_abandoned(self, log: Path, host: str) -> None:
+        if self._rank == self._here[0]:
+            self._add(partial(delete_abandoned, log, host), 0, 0)
 
     def problem(self) -> str:
         behind = self._copier.problem

@@ -7,17 +7,27 @@ as a whole, since the ranks' files are much alike.
 
 import contextlib
 import errno
+import fnmatch
 import io
-import os
 import re
 import zipfile
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import zstandard
 
 from replayaudit.group.patterns import BLOCK_RANKS
-from replayaudit.record.files import ABSENT, files_in, is_there, sync_folder
+from replayaudit.record.files import (
+    ABSENT,
+    delete_file,
+    files_in,
+    is_file,
+    read_file,
+    reading,
+    write_file,
+)
+from replayaudit.storage import Place
 
 #: The folders in a run's that have one for each checkpoint. The pack is in the first of those.
 FOLDERS = "trails", "batches"
@@ -26,25 +36,25 @@ _OF_A_RANK = re.compile(r"(?:from-)?(\d+)(?:\.jsonl?|\.rng|\.loader)?")
 _DAMAGE = zipfile.BadZipFile, zstandard.ZstdError, EOFError, RuntimeError, ValueError
 
 
-def read(path: Path) -> bytes:
-    """A rank's file, whether it is packed or not. Raises OSError as `Path.read_bytes` does."""
+def read(path: Place) -> bytes:
+    """A rank's file, whether it is packed or not. Raises OSError as `read_file` does."""
     try:
-        return path.read_bytes()  # It is packed before it is deleted, so this must come first.
+        return read_file(path)  # It is packed before it is deleted, so this must come first.
     except ABSENT:
         if path.parents[1].name in FOLDERS:
-            with contextlib.suppress(KeyError, *_DAMAGE), zipfile.ZipFile(_pack_of(path)) as packed:
+            with contextlib.suppress(KeyError, *_DAMAGE), _opened(_pack_of(path)) as packed:
                 return _unpacked(packed, _block_of(path))[_key_of(path)]
         raise
 
 
-def first_ranks(logs: Path) -> list[int]:
+def first_ranks(logs: Place) -> list[int]:
     """Those of the blocks that are packed in one of the folders in trails/."""
-    with contextlib.suppress(OSError, *_DAMAGE), zipfile.ZipFile(logs / PACK) as packed:
+    with contextlib.suppress(OSError, *_DAMAGE), _opened(logs / PACK) as packed:
         return sorted(map(int, packed.namelist()))
     return []
 
 
-def pack(run_folder: Path, name: str) -> None:
+def pack(run_folder: Place, name: str) -> None:
     """Packs that checkpoint's loose files, if any. Raises OSError if it has to leave some.
 
     It may be killed at any moment, and another job may be doing the same.
@@ -53,39 +63,42 @@ def pack(run_folder: Path, name: str) -> None:
     for file in (file for each in folders for file in files_in(each)):
         if _OF_A_RANK.fullmatch(file.name):
             loose[_block_of(file)].append(file)
-        elif file.match(f"{PACK}.*.tmp"):
-            file.unlink(missing_ok=True)
+        elif fnmatch.fnmatch(file.name, "packed.*.tmp"):
+            delete_file(file)
     if not loose:
         return
-    draft = folders[0] / f"{PACK}.{os.urandom(4).hex()}.tmp"
     try:
-        _write(draft, folders[0] / PACK, loose)
-        os.replace(draft, folders[0] / PACK)
+        write_file(path := folders[0] / PACK, packed := _packed(path, loose))
     except _DAMAGE as error:
         raise OSError(errno.EBADMSG, f"the pack in {folders[0]} is damaged: {error}") from None
-    finally:
-        draft.unlink(missing_ok=True)
-    sync_folder(folders[0])
+    if read_file(path) != packed:
+        raise OSError(errno.EIO, f"{path} does not read back as it was written")
     for file in (file for each in loose.values() for file in each):
-        file.unlink(missing_ok=True)
-    with contextlib.suppress(OSError):
-        folders[1].rmdir()
+        delete_file(file)
+    if isinstance(folders[1], Path):
+        with contextlib.suppress(OSError):
+            folders[1].rmdir()
 
 
-def _write(draft: Path, earlier: Path, loose: dict[str, list[Path]]) -> None:
+@contextlib.contextmanager
+def _opened(path: Place) -> Iterator[zipfile.ZipFile]:
+    with reading(path) as file, zipfile.ZipFile(file) as packed:
+        yield packed
+
+
+def _packed(earlier: Place, loose: dict[str, list[Place]]) -> bytes:
     """A loose file takes the place of one that the `earlier` pack has."""
     with contextlib.ExitStack() as stack:
-        old = stack.enter_context(zipfile.ZipFile(earlier)) if is_there(earlier) else None
-        had, file = set(old.namelist() if old else ()), stack.enter_context(open(draft, "w+b"))
+        old = stack.enter_context(_opened(earlier)) if is_file(earlier) else None
+        had, file = set(old.namelist() if old else ()), io.BytesIO()
         with zipfile.ZipFile(file, "w") as packed:
             for block in sorted(had | loose.keys(), key=int):
                 files = _unpacked(old, block) if old and block in had else {}
-                files |= {_key_of(each): each.read_bytes() for each in loose.get(block, ())}
+                files |= {_key_of(each): read_file(each) for each in loose.get(block, ())}
                 packed.writestr(block, _block(files))
                 if _unpacked(packed, block) != files:
-                    raise OSError(errno.EIO, f"{draft} does not read back as it was written")
-        file.flush()
-        os.fsync(file.fileno())
+                    raise OSError(errno.EIO, f"block {block} of {earlier} does not unpack")
+    return file.getvalue()
 
 
 def _block(files: dict[str, bytes]) -> bytes:
@@ -100,14 +113,14 @@ def _unpacked(packed: zipfile.ZipFile, block: str) -> dict[str, bytes]:
         return {key: files.read(key) for key in files.namelist()}
 
 
-def _pack_of(file: Path) -> Path:
+def _pack_of(file: Place) -> Place:
     return file.parents[2] / FOLDERS[0] / file.parent.name / PACK
 
 
-def _key_of(file: Path) -> str:
+def _key_of(file: Place) -> str:
     return f"{file.parents[1].name}/{file.name}"
 
 
-def _block_of(file: Path) -> str:
+def _block_of(file: Place) -> str:
     found = _OF_A_RANK.fullmatch(file.name)
     return str(int(found[1]) // BLOCK_RANKS * BLOCK_RANKS) if found else ""

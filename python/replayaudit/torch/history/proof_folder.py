@@ -7,13 +7,20 @@ side is in internal/proof.
 
 import contextlib
 import re
-import shutil
-from pathlib import Path
 
 from replayaudit.evidence_pb2 import Lineage, Point
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
-from replayaudit.record.files import write_file
+from replayaudit.record.files import (
+    delete_folder,
+    files_in,
+    is_file,
+    make_folder,
+    read_file,
+    read_if_there,
+    write_file,
+)
+from replayaudit.storage import Place, view
 from replayaudit.torch.history import private_files
 from replayaudit.torch.preflight import SetupError, refuse
 
@@ -33,7 +40,7 @@ _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 class ProofFolder:
     """Takes a folder for a proof of `target`. All ranks make the same calls."""
 
-    def __init__(self, world: World, target: Path) -> None:
+    def __init__(self, world: World, target: Place) -> None:
         self._world, self.target, names, problem = world, target, [], ""
         #: On rank 0: whether a command has made the folder.
         self._is_ordered = False
@@ -88,8 +95,9 @@ class ProofFolder:
             with private_files.real_files():
                 self._world.folder.note_refuted(at)
             if self._is_ordered:  # As with a dissent, its command passes this on.
-                with contextlib.suppress(OSError), open(self.path / REFUTED, "a") as listed:
-                    print(f"{at.attempt}-{at.step}", file=listed)
+                with contextlib.suppress(OSError):
+                    listed = read_if_there(self.path / REFUTED)
+                    write_file(self.path / REFUTED, listed, b"%d-%d\n" % (at.attempt, at.step))
 
     def note_retry(self, found: int, start: str) -> bool:
         """Asks the command to begin before the copy `start`, or if that is "", at a restart.
@@ -117,8 +125,8 @@ class ProofFolder:
                 if not _has(self.path, DISSENT):  # The service hears of that.
                     write_file(self.path / REFUSAL, str(error).encode(errors="replace"))
         elif self._world.rank == 0 and not (self._written or self._is_ordered):
-            with private_files.real_files():
-                shutil.rmtree(self.path, ignore_errors=True)
+            with contextlib.suppress(OSError), private_files.real_files():
+                delete_folder(self.path)
 
 
 def original_of(name: str) -> str:
@@ -126,54 +134,53 @@ def original_of(name: str) -> str:
     return _SUFFIX.sub("", name)
 
 
-def clean_copies(target: Path) -> dict[str, str]:
+def clean_copies(target: Place) -> dict[str, str]:
     """The copies that a proof of `target` may begin at, by the names of their originals.
 
     A verifier that no command has started has no word from the service, and takes all that proofs
     have finished. Their files are checked as they are loaded.
     """
     if ordered := ordered_for(target):
-        return {original_of(n): n for n in reversed((ordered / ORDER).read_text().split())}
+        return {original_of(n): n for n in reversed(read_file(ordered / ORDER).decode().split())}
     return finished_copies(target.parent)
 
 
-def finished_copies(folder: Path) -> dict[str, str]:
+def finished_copies(folder: Place) -> dict[str, str]:
     return {original_of(each.name): each.name for each in _copies_in(folder) if _has(each, PROVED)}
 
 
-def _copies_in(folder: Path) -> list[Path]:
-    return sorted(filter(_number, folder.iterdir()), key=_number)
+def _copies_in(folder: Place) -> list[Place]:
+    return sorted(filter(_number, files_in(folder, "*-verified*")), key=_number)
 
 
-def _has(copy: Path, name: str) -> bool:
+def _has(copy: Place, name: str) -> bool:
     """Raises OSError if that cannot be told."""
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-        return bool((copy / name).stat())
-    return False
+    return is_file(copy / name)
 
 
-def _number(copy: Path) -> int:
+def _number(copy: Place) -> int:
     suffix = _SUFFIX.search(copy.name)
     return int(suffix[1] or 1) if suffix else 0
 
 
-def _copies_of(target: Path) -> list[Path]:
+def _copies_of(target: Place) -> list[Place]:
     return [each for each in _copies_in(target.parent) if original_of(each.name) == target.name]
 
 
-def ordered_for(target: Path) -> Path | None:
+def ordered_for(target: Place) -> Place | None:
     """The folder that a command has made for this proof, if any."""
     waiting = (c for c in _copies_of(target) if _has(c, ORDER) and not _has(c, TAKEN))
     return max(waiting, key=_number, default=None)
 
 
-def _take(target: Path) -> Path:
+def _take(target: Place) -> Place:
     if not (path := ordered_for(target)) and not private_files.inherited():
         number = max(map(_number, _copies_of(target)), default=0) + 1
         path = target.with_name(f"{target.name}-verified-{number}".removesuffix("-1"))
-        path.mkdir()
+        make_folder(path)
     with contextlib.suppress(FileExistsError):
         if path:
-            (path / TAKEN).touch(exist_ok=False)
+            view.share(path)
+            write_file(path / TAKEN, replace=False)
             return path
     raise OSError("another verifier has just taken it, or the checkpoint was replaced; try again")

@@ -24,11 +24,12 @@ from torch.amp.grad_scaler import GradScaler
 from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import LogState, Stretch
+from replayaudit.evidence_pb2 import Stretch
 from replayaudit.group.world import World
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
+from replayaudit.torch.capture.leftovers import Place, Value
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
 from replayaudit.torch.history import log_choice, log_files, set_up
@@ -38,7 +39,7 @@ from replayaudit.torch.history.loans import Loan
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
 from replayaudit.torch.history.log_notes import TURNED_OFF, LogNotes
-from replayaudit.torch.history.log_writer import LogWriter, Slice, free_bytes_at
+from replayaudit.torch.history.log_writer import LogWriter, Slice
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.neighbours import Neighbours, neighbours_of
 from replayaudit.torch.history.own_disks import OwnDiskWriter
@@ -81,14 +82,14 @@ class _Step:
     held: list[Fingerprint]
     given: list[Fingerprint] = field(default_factory=list)
     #: Is told of those tensors.
-    note_given: Callable[[list[Tensor]], None] = lambda _: None
+    note_given: Callable[[list[Tensor], bool], None] = lambda *_: None
     #: For JSON, in which a number stands for each of the `tensors`.
     details: dict[str, Any] = field(default_factory=dict)
     tensors: list[Tensor] = field(default_factory=list)
 
-    def keep(self, tensors: list[Tensor]) -> int:
+    def keep(self, tensors: list[Tensor], are_a_batch: bool = False) -> int:
         """Copies them, and returns the number of the first."""
-        self.note_given(tensors)
+        self.note_given(tensors, are_a_batch)
         self.given += fingerprints(tensors)
         self.tensors += parcel.copy_tensors(tensors)
         return len(self.tensors) - len(tensors)
@@ -119,15 +120,11 @@ class ReplayLog:
         self._between_steps = BetweenSteps(state, runner.overrides)
         #: What the script has computed since the last gradient, and whether the next has begun.
         self._between, self._is_in_gradient = Work(), False
-        runner.logged_leftovers = self._variables.left
+        runner.logged_leftovers = self._leftovers
         #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
         #: and that are still there. A replay takes any other only if another host had it too.
         self._made: set[int] | None = None
-        self._folder = world.folder.path / IN_RUN_FOLDER
-        if given := settings.replay_log_disk or settings.replay_log_folder:
-            # Several runs may be given the same.
-            name = f"replay-log-{digest(world.key).hex()[:12]}"
-            self._folder = Path(given).absolute() / name
+        self._folder, self._on_own_disks = _place_of_log(world, settings)
         self._writer: LogWriter | None = None
         self._discarded: LogWriter | None = None
         self._why_off = ""
@@ -211,6 +208,8 @@ class ReplayLog:
             own_bytes = sum(local(each).nbytes for each in self._state.tensors().values())
             shards = self._world.group.size // self._weights.slices
             writer.spare_bytes = _SPARE_CHECKPOINTS * shards * own_bytes
+        if writer and self._steps % log_files.STRETCH_STEPS == 1:
+            self._agree_on_reach(writer)
         if writer and run.transcript and run.transcript.overflows:
             writer.gap = _OVERFLOWS
         elif writer and step and run.transcript:
@@ -250,6 +249,8 @@ class ReplayLog:
             neighbours.close()
         if writer := self._writer or self._discarded:
             writer.close()
+        if self._notes:
+            self._notes.settle()
         self._tell()
         self._writer = self._step = self._notes = None
         self._between_steps.stop()
@@ -259,7 +260,14 @@ class ReplayLog:
         """All so far. It is in the records of both steps, as either's checkpoint may hold it."""
         if not self._is_in_gradient:
             self._between.add(self._between_steps.take())
-        return replace(self._between, calls=list(self._between.calls))
+        work = self._between
+        return replace(work, calls=list(work.calls), sources=list(work.sources))
+
+    def _leftovers(self, gradient: Gradient, with_result: bool) -> dict[Place, Value]:
+        left = self._variables.left(gradient, with_result)
+        tensors = [each for each in left.values() if isinstance(each, Tensor)]
+        self._between_steps.sources.note_leftovers(tensors, has_ended=with_result)
+        return left
 
     def _after_sums(self) -> AfterSums:
         weights = self._weights
@@ -382,22 +390,22 @@ class ReplayLog:
         if self._why_off:
             self._runner.transcribe = None
         else:
-            self._open(forecast.describe(self._room_bytes()))
+            self._forecast = forecast
+            self._open()
             assert self._writer
             self._writer.gap = "" if step else "its first step could not be copied"
             if ranks:
                 self._updates.have_neighbours_check(self._writer, ranks)
                 self._neighbours = self._updates.neighbours
 
-    def _open(self, size: str) -> None:
+    def _open(self) -> None:
         world, settings, weights = self._world, self._settings, self._weights
         launch = f"{self._first_attempt}-{self._drawn}"
         self._where = LoggedAttempt(
-            state=LogState(size=size),
             log_folder=str(self._folder),
             stretch_steps=log_files.STRETCH_STEPS,
             launch=launch,
-            on_own_disks=bool(settings.replay_log_disk),
+            on_own_disks=self._on_own_disks,
         )
         self._reader = DeviceReader(self._state.device)
         heading = log_files.heading_of(
@@ -411,20 +419,23 @@ class ReplayLog:
             local_ranks=os.environ.get("LOCAL_WORLD_SIZE", ""),
             collectives=set_up.packed(),
         )
-        if settings.replay_log_disk:
+        if self._on_own_disks:
             where = self._folder, world, settings.listen_host
             self._writer = OwnDiskWriter(*where, launch, heading, weights.packed_width)
+            if not settings.replay_log_disk:
+                self._writer.delete_abandoned(self._folder, world.chip.host)
         else:
             who = world.key, launch, world.rank, world.group.size
             self._writer = LogWriter(self._folder, *who, heading, weights.packed_width)
         self._writer.in_doubt, self._writer.share = self._in_doubt, settings.replay_log_space
 
-    def _room_bytes(self) -> float | None:
-        """What all ranks' logs may take. Only rank 0 looks, and takes other hosts for its like."""
-        world = self._world
-        disks = world.roster.host_count / 2 if self._settings.replay_log_disk else 1
-        free_bytes = None if world.rank else free_bytes_at(self._folder)
-        return free_bytes and free_bytes * disks * self._settings.replay_log_space
+    def _agree_on_reach(self, writer: LogWriter) -> None:
+        """A step can be replayed only if all ranks have it, so each gives the worst one's reach."""
+        channel = self._world.side_channel
+        mine = json.dumps([writer.room_bytes(), -writer.oldest_step]).encode()
+        room_bytes, oldest_step = json.loads(channel.all_reduce(mine, _least_of_each))
+        self._where.state.size = self._forecast.describe(room_bytes * channel.size)
+        self._where.state.oldest_step = -oldest_step
 
     def _in_doubt(self) -> list[Stretch]:
         """The steps that are still to be replayed, by the service. The writer's thread calls it."""
@@ -450,7 +461,7 @@ class ReplayLog:
             generators = rng_state.pop("torch")
             step.details["micro-batches"].append(
                 {
-                    "call": [call, step.keep(own)],
+                    "call": [call, step.keep(own, are_a_batch=True)],
                     "drawn": is_drawn,
                     "function": name_of(added.function),
                     "chance": rng_state,
@@ -476,6 +487,21 @@ class ReplayLog:
             self._notes.on(self._where, self._writer, self._ranks_with_gaps)
         else:
             self._notes.off(self._why_off)
+
+
+def _place_of_log(world: World, settings: TorchSettings) -> tuple[Path, bool]:
+    """Its folder, and whether each host has its own.
+
+    A store cannot be appended to, so a run there keeps the log on the disk of each host's spool.
+    """
+    run, spool = world.folder.path, Path(settings.spool)
+    given = settings.replay_log_disk or settings.replay_log_folder
+    if not given and isinstance(run, Path):
+        return run / IN_RUN_FOLDER, False
+    # All hosts should have the same path, and several runs may be given it.
+    place = given or (spool.parent if spool.name == world.chip.host else spool)
+    name = f"replay-log-{digest(world.key).hex()[:12]}"
+    return Path(place).absolute() / name, not settings.replay_log_folder
 
 
 def left_by_a_run(
@@ -510,6 +536,10 @@ def _merged(items: list[bytes]) -> bytes:
     unfit, terms, firsts = zip(*map(json.loads, items), strict=True)
     sums = list(map(sum, zip(*terms, strict=True)))
     return json.dumps([max(unfit), sums, max(firsts, key=len)]).encode()
+
+
+def _least_of_each(items: list[bytes]) -> bytes:
+    return json.dumps(list(map(min, zip(*map(json.loads, items), strict=True)))).encode()
 
 
 def _packed(details: dict[str, Any], tensors: list[Tensor], reading: Callable[[], Any]) -> bytes:

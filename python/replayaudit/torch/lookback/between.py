@@ -3,6 +3,7 @@
 import base64
 import functools
 import gc
+from dataclasses import fields
 from typing import Any
 
 from replayaudit.torch.capture.call import Call
@@ -14,9 +15,14 @@ from replayaudit.torch.lookback.reading import AttemptLog
 _GO_BY_SCORES = "ReduceLROnPlateau", "GreedyLR"
 
 
-def check_work_around(log: AttemptLog, rank: int, step: int) -> None:
-    """Raises LogError unless another host gets all of it that training has used."""
+def check_work_around(log: AttemptLog, rank: int, step: int, set_up: set[int]) -> None:
+    """Raises LogError unless another host gets all of it that training has used.
+
+    `set_up` has the fingerprints of what the script has made here before its loop.
+    """
     work = _logged(log, rank, step)
+    if not set_up.issuperset(work.sources):
+        work.add(Work(doubt="a tensor from before the audit began, which has other bits here"))
     twin = log.update(rank, step).get("twin")  # Without one, the update's replay has the norms.
     if work.norms and twin is not None and not {*work.norms} <= {*_logged(log, twin, step).norms}:
         work.add(Work(doubt=f"a norm of the gradients that rank {twin} did not get"))
@@ -32,7 +38,8 @@ def _logged(log: AttemptLog, rank: int, step: int) -> Work:
     """What came before its gradient, and after it."""
     work = Work()
     for details in log.record(rank, step).details, log.update(rank, step):
-        work.add(Work(*details.get(KEY, [[], "work between steps that the log lacks"])))
+        is_whole = len(packed := details.get(KEY, ())) == len(fields(Work))
+        work.add(Work(*packed) if is_whole else Work([], "work between steps that the log lacks"))
     return work
 
 

@@ -8,14 +8,15 @@ import functools
 import os
 import warnings
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from google.protobuf import json_format
 
+from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import ReplayOrder
+from replayaudit.storage import Place, place_of
 from replayaudit.torch import internals
 from replayaudit.torch.capture import collectives
 from replayaudit.torch.history import private_files, set_up
@@ -33,13 +34,11 @@ from replayaudit.torch.verify.isolation import LOOK_BACK
 class Pose:
     """There is one in a process, and it is never given up."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Place) -> None:
         #: The folder that the command shares with its replayers.
         self.folder = folder
         try:
-            self.order = order = json_format.Parse(
-                (folder / "order.json").read_bytes(), ReplayOrder()
-            )
+            self.order = order = json_format.Parse(read_file(folder / "order.json"), ReplayOrder())
         except (OSError, ValueError, json_format.ParseError) as error:
             raise SetupError(f"{LOOK_BACK} gives no order that can be read: {error}") from None
         self._enter_view()
@@ -107,14 +106,14 @@ class Pose:
         """The command starts us in one, but a view does not cross `srun` or `ssh`."""
         if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:
             os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
-        if not private_files.inherited():
-            try:
+        try:
+            if not private_files.inherited():
                 private_files.get_leave_to_mount()
-                private_files.enter(run := Path(self.order.folder), run)
-                private_files.share(self.folder)
-            except OSError as error:
-                problem = f"a replayer cannot get its private view of the files: {error}"
-                raise SetupError(problem) from None
+                private_files.enter(run := place_of(self.order.folder), run)
+            private_files.share(self.folder)
+        except OSError as error:
+            problem = f"a replayer cannot get its private view of the files: {error}"
+            raise SetupError(problem) from None
 
     @internals.hidden_from_dynamo
     def _collective(self, func: Any, real: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
@@ -157,4 +156,4 @@ def pose() -> Pose | None:
 
 @functools.cache
 def _pose_for(folder: str) -> Pose:
-    return Pose(Path(folder).absolute())
+    return Pose(place_of(folder).absolute())

@@ -20,9 +20,11 @@ import zstandard
 from google.protobuf import json_format
 from torch import Tensor
 
+from replayaudit import storage
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import PRIME
+from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
 from replayaudit.torch.history import differences, own_disks
@@ -83,14 +85,14 @@ def _from_either_copy(
 class AttemptLog:
     """All ranks' logs of one attempt. `board` is the folder that the replayers share."""
 
-    def __init__(self, order: ReplayOrder, attempt: int, board: Path) -> None:
-        self.attempt, self._ranks, folder = attempt, order.ranks, Path(order.folder)
+    def __init__(self, order: ReplayOrder, attempt: int, board: storage.Place) -> None:
+        self.attempt, self._ranks, folder = attempt, order.ranks, storage.place_of(order.folder)
         try:
-            self._key = (folder / "key").read_bytes()
+            self._key = read_file(folder / "key")
             self._note = note = json_format.Parse(
-                note_path(folder, attempt).read_bytes(), LoggedAttempt()
+                read_file(note_path(folder, attempt)), LoggedAttempt()
             )
-            secret = (folder / "secret").read_bytes() if note.on_own_disks else b""
+            secret = read_file(folder / "secret") if note.on_own_disks else b""
         except (OSError, ValueError, json_format.ParseError) as error:
             raise LogError(f"nothing says where attempt {attempt} was logged: {error}") from None
         if not note.launch:
@@ -98,7 +100,8 @@ class AttemptLog:
         if len(note.chips) != order.ranks:
             raise LogError(f"attempt {attempt} had {len(note.chips)} ranks, not {order.ranks}")
         self._folder = Path(order.log_folder or note.log_folder)
-        if self._folder.name == IN_RUN_FOLDER:  # The run may have been moved or copied since.
+        # The run may have been moved or copied since.
+        if self._folder.name == IN_RUN_FOLDER and isinstance(folder, Path):
             self._folder = folder / IN_RUN_FOLDER
         self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
         #: By rank: where its files are, with the place in use first.

@@ -13,6 +13,7 @@ from replayaudit.torch.capture.transcript import Outcome, path_of
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.history.logged_weights import LoggedWeights
 from replayaudit.torch.history.replay_log import NO_FUNCTION
+from replayaudit.torch.history.sources import made_by_the_set_up
 from replayaudit.torch.history.variables import name_of
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.answering import Answering
@@ -71,6 +72,8 @@ class Repeater:
         self._weights = LoggedWeights(state, pose.replicas)
         self._setting, self._shared = Setting(state, self._weights), set[int]()
         runner.logged_leftovers, self._outside = self._look, OutsideReads()
+        #: The fingerprints of what the script has made before the audit.
+        self.set_up = made_by_the_set_up(state)
         #: The micro-batches of the script's first step, and the first batch that one of them drew.
         self.examples: list[Example] = []
         self.drawn_example: Batch | None = None

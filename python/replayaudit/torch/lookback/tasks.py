@@ -5,19 +5,19 @@ proto/replayaudit/replayer.proto describes the folder that they share.
 
 import itertools
 import logging
-import os
-import time
 from collections.abc import Iterator
-from pathlib import Path
 from zipfile import BadZipFile
 
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Chip, Point
+from replayaudit.record.files import ABSENT, files_in
 from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
+from replayaudit.storage import place_of
 from replayaudit.torch import preflight
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.lookback.between import check_work_around
+from replayaudit.torch.lookback.board import Board
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.repeating import Repeater
@@ -25,8 +25,6 @@ from replayaudit.torch.lookback.team import RanOtherwiseError
 from replayaudit.torch.lookback.updating import Updates
 from replayaudit.torch.replay import bundle
 
-#: A replayer ends once it has had no task for so long, and looks for one so often.
-PATIENCE_S, POLL_S = 1.0, 0.05
 #: How many ranks it tries as the control, since another chip may have erred in the same step.
 CONTROLS = 2
 #: How often a host that was once named repeats each call that convicted it, before any step.
@@ -41,7 +39,7 @@ class Tasks:
         self._team, self._speaks = pose.team, pose.rank == pose.order.rank or pose.team.problem
         #: The whole team's, by seat.
         self.chips = [Chip(**each) for each in self._team.gather(json_format.MessageToDict(chip))]
-        self._results = pose.folder / "results" / f"{os.urandom(8).hex()}.jsonl"
+        self._board = Board(pose.folder)
         #: Whether its last control matched. If not, it may have the very fault that the chip had,
         #: and so a match counts only with a control.
         self._is_trusted = False
@@ -80,16 +78,15 @@ class Tasks:
         result.replayer.CopyFrom(self._chip)
         result.partners.extend(self.chips)
         del result.partners[self._team.seat]
-        with self._results.open("a") as file:
-            file.write(json_format.MessageToJson(result, indent=None) + "\n")
+        self._board.add(result)
 
     def _old_fault(self) -> str:
         host = self._chip.host
-        for path in sorted(Path(self._order.folder).glob("evidence/*.call")):
+        for path in files_in(place_of(self._order.folder) / "evidence", "*.call"):
             try:
                 if operator := bundle.still_wrong(path, host, CALL_RUNS):
                     return f"it still gets the call of {operator} wrong that {host} was named for"
-            except (OSError, ValueError, KeyError, BadZipFile) as error:
+            except (*ABSENT, ValueError, KeyError, BadZipFile) as error:
                 logging.getLogger("replayaudit").warning("%s is not tried: %s", path, error)
         return ""
 
@@ -109,7 +106,7 @@ class Tasks:
                 log.check_after_sums(rank, step)
             if matches and self._speaks and not found.beyond_the_log:
                 self._updates.check(log, rank, step)
-                check_work_around(log, rank, step)
+                check_work_around(log, rank, step, repeater.set_up)
             needs_one = not (matches and self._is_trusted)
             controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:
@@ -134,25 +131,8 @@ class Tasks:
             yield json_format.Parse(text, ReplayTask())
 
     def _await_task(self) -> str:
-        until_s = time.monotonic() + PATIENCE_S
-        while not (task := self._take()) and time.monotonic() < until_s:
-            time.sleep(POLL_S)
+        task = self._board.await_task({each.host for each in self.chips})
         return json_format.MessageToJson(task) if task else ""
-
-    def _take(self) -> ReplayTask | None:
-        try:
-            names = sorted(os.listdir(self._folder / "todo"))
-        except FileNotFoundError:  # The command has ended.
-            return None
-        for name in names:
-            try:
-                task = json_format.Parse((self._folder / "todo" / name).read_bytes(), ReplayTask())
-                if not any(each.host in task.not_on for each in self.chips):
-                    os.rename(self._folder / "todo" / name, self._folder / "taken" / name)
-                    return task
-            except (FileNotFoundError, json_format.ParseError):  # Another has it, or it is a draft.
-                continue
-        return None
 
 
 def _text(problem: object) -> str:

@@ -11,9 +11,6 @@ To read the code:
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
    threads.py notes whether another thread could have caused an update's error.
-5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
-   framework_proof.py adds what a framework's job needs for that. proof_folder.py is where a proof
-   is written, and isolation.py and private_files.py keep it from writing elsewhere. arguments.py,
-   phases.py and for_verifiers.py let it start as the run did.
+5. arguments.py and for_verifiers.py: what lets a verifier start as the run did.
 6. bundle.py: saving a faulty call as a reproducer for the chip's vendor.
 """

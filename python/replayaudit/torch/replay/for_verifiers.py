@@ -5,12 +5,12 @@ If one fails, a proof may later be refused, which is no reason to stop the job.
 
 import contextlib
 import re
-import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
-from replayaudit.record.files import write_file
+from replayaudit.record.files import copy_file, files_in, is_file, make_folder, write_file
 from replayaudit.record.folder import RunFolder
+from replayaudit.storage import Place
 
 #: Copies of the files that the output folder held at first, and that the run may write again.
 INPUTS = "inputs"
@@ -18,15 +18,17 @@ INPUTS = "inputs"
 _SPOOL = "scripts-spool"
 
 
-def keep_inputs(folder: RunFolder, output: Path, patterns: Iterable[str]) -> None:
+def keep_inputs(folder: RunFolder, output: Place, patterns: Iterable[str]) -> None:
     with contextlib.suppress(OSError):
-        found = {each for pattern in patterns for each in output.glob(pattern) if each.is_file()}
+        found = {
+            each for pattern in patterns for each in files_in(output, pattern) if is_file(each)
+        }
         for each in () if folder.has_begun() else found:
-            (folder.path / INPUTS).mkdir(exist_ok=True)
-            shutil.copy(each, folder.path / INPUTS)
+            make_folder(folder.path / INPUTS)
+            copy_file(each, folder.path / INPUTS / each.name)
 
 
-def note_spool(folder: Path, spool: Path, host: str) -> None:
+def note_spool(folder: Place, spool: Path, host: str) -> None:
     parts = (re.sub(r"[*?\[\\]", r"\\\g<0>", each) for each in str(spool.absolute()).split(host))
     with contextlib.suppress(OSError):
         write_file(folder / _SPOOL, bytes(Path("*".join(parts))))

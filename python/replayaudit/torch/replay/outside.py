@@ -23,6 +23,7 @@ import torch
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
+from replayaudit.torch.capture.new_threads import is_wrapper_frame
 from replayaudit.torch.internals import dispatcher
 
 #: Libraries that only take what a job logs.
@@ -49,7 +50,7 @@ _KNOWN_NATIVE = {
 #: What these write by themselves is a cache or a lock. `torch.save` writes for its caller.
 _OWN_FILES = "torch.", "triton.", "replayaudit.", *CACHES, *FRAMEWORKS
 _PASS_ON = (
-    *("safetensors.", "torch.serialization.", "replayaudit.torch.checkpoint.bare_files."),
+    *("safetensors.", "torch.serialization.", "replayaudit.torch.provenance.bare_files."),
     *("torch._dynamo.eval_frame.", "torch._compile."),
 )
 #: A marked function is called from one of these.
@@ -164,7 +165,8 @@ def _is_let_pass(frame: FrameType | None) -> bool:
             if in_a_mode and home.startswith("replayaudit."):  # That mode is beneath the audit's.
                 return True
             in_a_mode |= "torch._ops." not in homes  # Otherwise an operator's own code writes.
-        homes.append(home)
+        if not is_wrapper_frame(frame):
+            homes.append(home)
         frame = frame.f_back
     if internals.is_compiling() or any(each.startswith((*LOGS, "importlib.")) for each in homes):
         return True
@@ -209,14 +211,21 @@ def unknown_extension(value: Any) -> str:
     return _native_class(value if isinstance(value, type) else type(value))
 
 
+def instructions(code: CodeType, kinds: set[str]) -> list[dis.Instruction]:
+    """Those of these kinds. Decoding is slow, and most functions have none."""
+    if {dis.opmap[each] for each in kinds}.isdisjoint(code.co_code[::2]):
+        return []
+    return [each for each in dis.get_instructions(code) if each.opname in kinds]
+
+
 @functools.lru_cache(4096)
 def imported_in(code: CodeType) -> set[str]:
     """The modules that a function imports by itself, and the names that it takes from them."""
     names, module = set[str](), ""
-    for each in dis.get_instructions(code):
+    for each in instructions(code, {"IMPORT_NAME", "IMPORT_FROM"}):
         if each.opname == "IMPORT_NAME":
             names.add(module := each.argval)
-        elif each.opname == "IMPORT_FROM":
+        else:
             names.add(f"{module}.{each.argval}")
     return names.union(*(imported_in(c) for c in code.co_consts if isinstance(c, CodeType)))
 

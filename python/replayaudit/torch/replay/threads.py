@@ -16,6 +16,7 @@ from types import FrameType
 from typing import Any
 
 from replayaudit.torch import internals
+from replayaudit.torch.capture.new_threads import is_wrapper_frame
 from replayaudit.torch.replay.others import handling_by
 from replayaudit.torch.replay.outside import LOGS
 
@@ -134,7 +135,8 @@ def other_stacks() -> dict[int, list[FrameType]]:
 
 def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
     while frame:
-        yield frame
+        if not is_wrapper_frame(frame):
+            yield frame
         frame = frame.f_back
 
 

@@ -4,21 +4,24 @@ Shared storage is not trusted, so nothing is unpickled but tensors, plain values
 that a caller names. Tensors are read only when they are used.
 """
 
-import contextlib
 import io
 import pickle
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from enum import Enum
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, BinaryIO, NamedTuple, cast
 
 import torch
 from torch import Tensor
 
+from replayaudit.record.files import read_file, reading
+from replayaudit.storage import Place, Url
 from replayaudit.torch.internals import unpickling
 from replayaudit.torch.state import arrays
 
+#: Entries that lie this close together on a store are fetched with one request, up to that size.
+_MOST_SKIPPED_BYTES, _MOST_FETCHED_BYTES = 1 << 20, 64 << 20
 _METADATA_CLASSES = {
     "pathlib": {"PosixPath"},
     "pathlib._local": {"PosixPath"},
@@ -46,7 +49,7 @@ _METADATA_CLASSES = {
 }
 
 
-def load(file: Path | io.IOBase, classes: Sequence[Any] = (), **options: Any) -> Any:
+def load(file: Path | io.IOBase | BinaryIO, classes: Sequence[Any] = (), **options: Any) -> Any:
     """`torch.load`, which allows only tensors, plain values and `classes`."""
 
     def change(before: unpickling.Allowed) -> unpickling.Allowed:
@@ -60,9 +63,17 @@ def load(file: Path | io.IOBase, classes: Sequence[Any] = (), **options: Any) ->
         return arrays.made_real(torch.load(cast(Any, file), weights_only=True, **options), {})
 
 
-def load_part(file: io.BufferedReader, start: int, length: int) -> Any:
+def at_hand(file: BinaryIO, start: int, length: int) -> tuple[BinaryIO, int]:
+    """A file in which that part costs little to read again or out of order, and its start there."""
+    if isinstance(file, io.BufferedReader | io.BytesIO):
+        return file, start
+    file.seek(start)
+    return io.BytesIO(file.read(length)), 0
+
+
+def load_part(file: BinaryIO, start: int, length: int) -> Any:
     """`load` onto the CPU, for one of several things that were saved into one file."""
-    window = _Window(file, start, length)
+    window = _Window(*at_hand(file, start, length), length)
     try:
         return load(window, map_location="cpu")
     except Exception:
@@ -74,7 +85,7 @@ def load_part(file: io.BufferedReader, start: int, length: int) -> Any:
 class _Window(io.RawIOBase):
     """Part of a file. It is read straight into a tensor, and other threads can run meanwhile."""
 
-    def __init__(self, file: io.BufferedReader, start: int, length: int) -> None:
+    def __init__(self, file: Any, start: int, length: int) -> None:
         self._file, self._start, self._length, self._at = file, start, length, 0
         self.error: OSError | None = None
 
@@ -85,7 +96,7 @@ class _Window(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         try:
             self._file.seek(self._start + self._at)
-            count = self._file.readinto(memoryview(buffer)[: max(0, self._length - self._at)])
+            count: int = self._file.readinto(memoryview(buffer)[: max(0, self._length - self._at)])
         except OSError as error:
             self.error = error
             raise
@@ -115,52 +126,125 @@ def _member_of(kind: Any, name: str) -> Enum:
     return kind[name]
 
 
-def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
-    """Loads a file that `torch.save` wrote."""
-    return load(path, classes, map_location="cpu", mmap=True)
+def read_torch(path: Place, classes: Sequence[Any] = ()) -> Any:
+    """Loads a file that `torch.save` wrote. From a store, all of it is read at once."""
+    if isinstance(path, Path):
+        return load(path, classes, map_location="cpu", mmap=True)
+    with reading(path) as file:
+        return load(file, classes, map_location="cpu")
 
 
-def read_metadata(path: Path) -> Any:
+def read_metadata(path: Place) -> Any:
     """Loads the index of a folder that `torch.distributed.checkpoint` wrote."""
-    with open(path / ".metadata", "rb") as file:
-        return _MetadataUnpickler(file).load()
+    return _MetadataUnpickler(io.BytesIO(read_file(path / ".metadata"))).load()
 
 
-def read_distributed(path: Path) -> dict[str, Any]:
-    """Loads a folder that `torch.distributed.checkpoint` wrote, as a flat dict.
+def read_distributed(path: Place) -> dict[str, Any]:
+    """All of a `Distributed`."""
+    return dict(Distributed(path))
+
+
+class _Span(NamedTuple):
+    file: str
+    start: int
+    end: int
+
+
+class Distributed(Mapping[str, Any]):
+    """A folder that `torch.distributed.checkpoint` wrote, as a flat mapping.
 
     Each tensor is given as a function that takes offsets and sizes, and reads that part. Entries
-    that cannot be loaded safely are left out.
+    that cannot be loaded safely are left out. A large job's folder has entries for every rank, so a
+    read-back takes `only` its own, and reads them in the order that `plan` gives.
     """
-    metadata = read_metadata(path)
-    places = {(i.fqn, tuple(i.offset or ())): each for i, each in metadata.storage_data.items()}
 
-    def entry_at(key: str, offsets: Sequence[int]) -> Any:
-        place = places[key, tuple(offsets)]
-        with open(path / Path(place.relative_path).name, "rb") as file:
-            return load_part(file, place.offset, place.length)
+    def __init__(self, path: Place) -> None:
+        metadata = read_metadata(path)
+        self._path, self._entries = path, metadata.state_dict_metadata
+        self._places = {(i.fqn, *(i.offset or ())): at for i, at in metadata.storage_data.items()}
+        #: On a store: the request that fetches each planned entry, and the last one's answer.
+        self._requests: dict[_Span, list[_Span]] = {}
+        self._fetched = _Span("", 0, 0), b""
 
-    def part(key: str, offsets: list[int], sizes: list[int]) -> Tensor:
-        entry, filled = metadata.state_dict_metadata[key], 0
+    @cached_property
+    def _all(self) -> dict[str, Any]:
+        return self.only(self._entries)
+
+    def __getitem__(self, key: str) -> Any:
+        return self._all[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._all)
+
+    def __len__(self) -> int:
+        return len(self._all)
+
+    def only(self, keys: Collection[str]) -> dict[str, Any]:
+        """The entries that have these keys, or that may hold values with them."""
+        dots = ((key, at) for key in keys for at, letter in enumerate(key) if letter == ".")
+        wanted = {*keys, *(key[:at] for key, at in dots)}
+        found: dict[str, Any] = {k: partial(self._part, k) for k in self._entries if k in wanted}
+        others = {self._span(k): k for k in found if not hasattr(self._entries[k], "chunks")}
+        self._join(others)
+        for span, key in sorted(others.items()):
+            try:
+                found[key] = self._load(span)
+            except pickle.UnpicklingError:
+                del found[key]
+        return found
+
+    def plan(self, parts: Sequence[tuple[str, list[int], list[int]]]) -> list[int]:
+        """Takes the key, offsets and sizes of tensors' parts. Returns the order for reading."""
+        needs = [
+            [
+                self._span(key, chunk.offsets)
+                for chunk in getattr(self._entries.get(key), "chunks", ())
+                if len(chunk.offsets) == len(offsets)
+                if not offsets or overlap(offsets, sizes, chunk)
+            ]
+            for key, offsets, sizes in parts
+        ]
+        self._join(span for each in needs for span in each)
+        return sorted(range(len(parts)), key=needs.__getitem__)
+
+    def _join(self, spans: Iterable[_Span]) -> None:
+        request: list[_Span] = []
+        for span in sorted({*spans}) if isinstance(self._path, Url) else ():
+            is_near = request and span.start - request[-1].end <= _MOST_SKIPPED_BYTES
+            fits = is_near and span.end - request[0].start <= _MOST_FETCHED_BYTES
+            request = request if fits and span.file == request[0].file else []
+            request.append(span)
+            self._requests[span] = request
+
+    def _span(self, key: str, offsets: Sequence[int] = ()) -> _Span:
+        at = self._places[key, *offsets]
+        return _Span(Path(at.relative_path).name, at.offset, at.offset + at.length)
+
+    def _load(self, span: _Span) -> Any:
+        path, length = self._path / span.file, span.end - span.start
+        if isinstance(path, Path):
+            with reading(path) as file:
+                return load_part(file, span.start, length)
+        request = self._requests.get(span, [span])
+        if self._fetched[0] != (whole := request[0]._replace(end=request[-1].end)):
+            self._fetched = whole, read_file(path, whole.start, whole.end - whole.start)
+        return load_part(io.BytesIO(self._fetched[1]), span.start - whole.start, length)
+
+    def _part(self, key: str, offsets: list[int], sizes: list[int]) -> Tensor:
+        entry, filled = self._entries[key], 0
         if any((list(c.offsets), list(c.sizes)) == (offsets, sizes) for c in entry.chunks):
-            whole, wanted = entry_at(key, offsets), (entry.properties.dtype, sizes)
+            whole, wanted = self._load(self._span(key, offsets)), (entry.properties.dtype, sizes)
             is_dense = type(whole) is Tensor and whole.layout == torch.strided
             if is_dense and (whole.dtype, list(whole.shape)) == wanted:
                 return cast(Tensor, whole.detach().contiguous())
         values = torch.empty(sizes, dtype=entry.properties.dtype, device="cpu")
         for chunk in entry.chunks:
             if shared := overlap(offsets, sizes, chunk):
-                values[shared[0]] = piece = entry_at(key, chunk.offsets)[shared[1]]
+                values[shared[0]] = piece = self._load(self._span(key, chunk.offsets))[shared[1]]
                 filled += piece.numel()
         if filled != values.numel():
             raise ValueError(f"the chunks of {key} do not fit together")
         return values
-
-    found: dict[str, Any] = {}
-    for key, entry in metadata.state_dict_metadata.items():
-        with contextlib.suppress(pickle.UnpicklingError):
-            found[key] = partial(part, key) if hasattr(entry, "chunks") else entry_at(key, ())
-    return found
 
 
 def overlap(offsets: list[int], sizes: list[int], chunk: Any) -> list[tuple[slice, ...]]:

@@ -5,11 +5,12 @@ import os
 import re
 from pathlib import Path
 
-from _replayaudit_verifier import saves_named_as
-from replayaudit.paths import refuse_urls
+from replayaudit.paths import typed_place
 from replayaudit.record import checkpoint
+from replayaudit.record.files import entries_in, files_in, is_there, stat_of
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import foreign, ownership
+from replayaudit.storage import Place, Url, place_of
+from replayaudit.torch.checkpoint import foreign, keeping, ownership
 from replayaudit.torch.history import private_files
 from replayaudit.torch.history.proof_folder import ORDER, clean_copies, ordered_for
 from replayaudit.torch.history.step_log import unproved
@@ -21,7 +22,7 @@ from replayaudit.torch.replay.for_verifiers import INPUTS
 LOOK_BACK = "REPLAYAUDIT_LOOK_BACK"
 
 
-def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
+def isolate(given: Place | str | None = None, may_restart: bool = False) -> str:
     """Has a verifier enter its private view of the files. For any other job it does nothing.
 
     Returns the checkpoint to prove, or "". `given` is the script's own order, which yields to the
@@ -39,8 +40,8 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
         return ""
     if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:
         os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
-    refuse_urls(verify=order)
-    target = Path(order).resolve()
+    if isinstance(target := typed_place(order, "verify").resolve(), Url):
+        order = str(target)
     is_own = is_of_a_loop(target)
     if private_files.is_on() or (is_own and private_files.inherited()):
         return order
@@ -49,7 +50,7 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
             private_files.get_leave_to_mount()
         folder, shown = (target.parent, None) if is_own else _look_around(target)
         private_files.enter(folder, target.parent)
-        if shown is not None:
+        if shown is not None and isinstance(target, Path):
             private_files.show_only(target.parent, shown)
     except ValueError as error:
         raise SetupError(f"{target} cannot be verified: {error}") from None
@@ -58,20 +59,21 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
     return order
 
 
-def is_of_a_loop(target: Path) -> bool:
+def is_of_a_loop(target: Place) -> bool:
     return bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
 
 
-def saves_of(target: Path) -> dict[Path, Path]:
+def saves_of(target: Place) -> dict[Place, Place]:
     """The checkpoints that have lain at a path, by their names in the audit's folder."""
-    found: dict[Path, Path] = {}
-    for each in saves_named_as(target):
+    found: dict[Place, Place] = {}
+    moved = (each / target.name for each in files_in(target.parent / keeping.PREVIOUS, "step-*"))
+    for each in *filter(is_there, moved), target:
         with contextlib.suppress(ValueError):
             found.setdefault(_name_in_its_run(each), each)
     return found
 
 
-def to_prove(target: Path) -> Path:
+def to_prove(target: Place) -> Place:
     """The name in the audit's folder of a framework's checkpoint. Raises ValueError.
 
     The run may have moved it aside for a later save, since the command gave its order.
@@ -81,36 +83,39 @@ def to_prove(target: Path) -> Path:
     return max(ordered, key=_order_time, default=None) or _name_in_its_run(target)
 
 
-def _order_time(name: Path) -> float:
-    return _mtime((ordered_for(name) or name) / ORDER)
+def _order_time(name: Place) -> float:
+    with contextlib.suppress(FileNotFoundError):
+        return stat_of((ordered_for(name) or name) / ORDER).modified_s
+    return float("inf")
 
 
-def _name_in_its_run(path: Path) -> Path:
+def _name_in_its_run(path: Place) -> Place:
     if "folder" not in (manifest := checkpoint.read_manifest(foreign.sidecar_folder(path))):
         raise ValueError("an older version wrote it, or a job that needs no launcher")
     lineage = ownership.lineage_in(manifest)
-    return Path(manifest["folder"], f"attempt-{lineage.attempt}-step-{lineage.step}")
+    return place_of(manifest["folder"]) / f"attempt-{lineage.attempt}-step-{lineage.step}"
 
 
-def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
+def _look_around(target: Place) -> tuple[Place, list[Place] | None]:
     """For a framework's checkpoint: the audit's folder, and all that may show beside it."""
     folder, name = (named := to_prove(target)).parent, named.name
     starts = clean_copies(folder / name)
     logs = [step_log for _, step_log in unproved(folder, name, 0, starts)]
-    if not logs or logs[-1].previous in starts:
+    # Nothing of a store can be hidden. A script that resumes there by itself is refused later.
+    if not logs or logs[-1].previous in starts or not isinstance(target, Path):
         return folder, None
     # The proof begins at step 0, so there must be nothing to resume from.
     # The run touches its other notes as it goes, but never the attempts' files.
-    attempts = (each for each in (folder / "attempts").iterdir() if each.name.isdigit())
-    began = min(each.stat().st_mtime for each in (folder / "key", *attempts))
+    attempts = (each for each in entries_in(folder / "attempts") if each.name.isdigit())
+    began = min(each.modified_s for each in (stat_of(folder / "key"), *attempts))
     older = (each for each in target.parent.iterdir() if _mtime(each) < began)
-    shown = {each.name: each for each in (*folder.glob(f"{INPUTS}/*"), *older)}
-    return folder, list(shown.values())
+    shown: list[Place] = [*files_in(folder / INPUTS), *older]
+    return folder, list({each.name: each for each in shown}.values())
 
 
 def _mtime(path: Path) -> float:
     """The future, if the run has just pruned it."""
     try:
-        return path.lstat().st_mtime
+        return path.lstat().st_mtime_ns / 1e9
     except FileNotFoundError:
         return float("inf")

@@ -4,7 +4,6 @@ A verifier needs the run's own number of ranks, script and kernels. Where a rest
 those a proof must end. The next begins at its clean copy, and loads that as the run did.
 """
 
-import contextlib
 import itertools
 from collections.abc import Container, Iterable
 from typing import NamedTuple
@@ -51,11 +50,10 @@ def listed(stretches: list[Stretch]) -> str:
 def other_ranks(world: World, folder: ProofFolder, proved: Container[str]) -> str:
     """Objects unless the run had this job's number of ranks all the way. It is for rank 0.
 
-    It also tells the command what to prove first, and with how many ranks.
+    It also tells the command what to prove first, and with how many ranks. If a log cannot be read
+    it raises ValueError or OSError.
     """
-    logs: list[StepLog] = []
-    with contextlib.suppress(ValueError, OSError):  # The proof says what a missing log means.
-        logs = [each for _, each in unproved(world.folder.path, folder.target.name, 0, proved)]
+    logs = [each for _, each in unproved(world.folder.path, folder.target.name, 0, proved)]
     stretches, size = of(world, reversed(logs), ()), world.group.size
     if not (other := next((each.ranks for each in stretches if each.ranks != size), None)):
         return ""

@@ -1,0 +1,54 @@
+"""A replayer's side of the folder that it shares with `replayaudit look-back`.
+
+proto/replayaudit/replayer.proto describes it. Nothing is renamed or appended to, so it may be on an
+object store. A replayer that cannot use it ends with an OSError, and its tasks are posted again.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Set
+from pathlib import Path
+
+from google.protobuf import json_format
+
+from replayaudit.record.files import ABSENT, delete_file, files_in, read_file, write_file
+from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
+from replayaudit.storage import Place
+
+#: On a disk, a replayer ends once it has had no task for so long, and looks for one so often.
+PATIENCE_S, POLL_S = 1.0, 0.05
+#: On a store both take so many times as long, since the command also looks less often.
+STORE_FACTOR = 5
+#: A file of results is written again for each, so it has only so many.
+FILE_RESULTS = 64
+
+
+class Board:
+    def __init__(self, folder: Place) -> None:
+        self._folder, self._slowness = folder, 1 if isinstance(folder, Path) else STORE_FACTOR
+        self._name, self._lines = "", list[bytes]()
+
+    def add(self, result: ReplayResult) -> None:
+        if len(self._lines) % FILE_RESULTS == 0:
+            self._name, self._lines = f"{os.urandom(8).hex()}.jsonl", []
+        self._lines.append(json_format.MessageToJson(result, indent=None).encode() + b"\n")
+        write_file(self._folder / "results" / self._name, *self._lines, sync=False)
+
+    def await_task(self, hosts: Set[str]) -> ReplayTask | None:
+        """Takes the first that those hosts may do."""
+        until_s = time.monotonic() + PATIENCE_S * self._slowness
+        while not (task := self._take(hosts)) and time.monotonic() < until_s:
+            time.sleep(POLL_S * self._slowness)
+        return task
+
+    def _take(self, hosts: Set[str]) -> ReplayTask | None:
+        for path in files_in(self._folder / "todo"):
+            # Another has it, it is a draft, or the command has ended.
+            with contextlib.suppress(FileExistsError, *ABSENT, json_format.ParseError):
+                task = json_format.Parse(text := read_file(path), ReplayTask())
+                if hosts.isdisjoint(task.not_on) and path.suffix != ".tmp":
+                    write_file(self._folder / "taken" / path.name, text, sync=False, replace=False)
+                    delete_file(path)
+                    return task
+        return None
