@@ -32,7 +32,7 @@ class ReplayTask(_message.Message):
     def __init__(self, steps: _Optional[_Union[_evidence_pb2.Stretch, _Mapping]] = ..., not_on: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ReplayResult(_message.Message):
-    __slots__ = ("at", "replayer", "problem", "chip", "claimed", "got", "control_claimed", "control_got", "partners", "ran_otherwise", "partner_hosts", "compared_all_it_left", "logged_all_it_read")
+    __slots__ = ("at", "replayer", "problem", "chip", "claimed", "got", "control_claimed", "control_got", "partners", "ran_otherwise", "partner_hosts", "compared_all_it_left", "logged_all_it_read", "unmatched")
     AT_FIELD_NUMBER: _ClassVar[int]
     REPLAYER_FIELD_NUMBER: _ClassVar[int]
     PROBLEM_FIELD_NUMBER: _ClassVar[int]
@@ -46,6 +46,7 @@ class ReplayResult(_message.Message):
     PARTNER_HOSTS_FIELD_NUMBER: _ClassVar[int]
     COMPARED_ALL_IT_LEFT_FIELD_NUMBER: _ClassVar[int]
     LOGGED_ALL_IT_READ_FIELD_NUMBER: _ClassVar[int]
+    UNMATCHED_FIELD_NUMBER: _ClassVar[int]
     at: _evidence_pb2.Point
     replayer: _evidence_pb2.Chip
     problem: str
@@ -59,7 +60,8 @@ class ReplayResult(_message.Message):
     partner_hosts: _containers.RepeatedScalarFieldContainer[str]
     compared_all_it_left: bool
     logged_all_it_read: bool
-    def __init__(self, at: _Optional[_Union[_evidence_pb2.Point, _Mapping]] = ..., replayer: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., problem: _Optional[str] = ..., chip: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., claimed: _Optional[str] = ..., got: _Optional[str] = ..., control_claimed: _Optional[str] = ..., control_got: _Optional[str] = ..., partners: _Optional[_Iterable[_Union[_evidence_pb2.Chip, _Mapping]]] = ..., ran_otherwise: _Optional[bool] = ..., partner_hosts: _Optional[_Iterable[str]] = ..., compared_all_it_left: _Optional[bool] = ..., logged_all_it_read: _Optional[bool] = ...) -> None: ...
+    unmatched: bool
+    def __init__(self, at: _Optional[_Union[_evidence_pb2.Point, _Mapping]] = ..., replayer: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., problem: _Optional[str] = ..., chip: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., claimed: _Optional[str] = ..., got: _Optional[str] = ..., control_claimed: _Optional[str] = ..., control_got: _Optional[str] = ..., partners: _Optional[_Iterable[_Union[_evidence_pb2.Chip, _Mapping]]] = ..., ran_otherwise: _Optional[bool] = ..., partner_hosts: _Optional[_Iterable[str]] = ..., compared_all_it_left: _Optional[bool] = ..., logged_all_it_read: _Optional[bool] = ..., unmatched: _Optional[bool] = ...) -> None: ...
 
 class LoggedAttempt(_message.Message):
     __slots__ = ("state", "log_folder", "chips", "stretch_steps", "launch", "on_own_disks")
