@@ -167,7 +167,7 @@ func (j *Judge) clearedSteps() cleared {
 }
 
 // ClearedIn returns a function that stays valid without the judge. For a checkpoint in no doubt, that yields each chip
-// with each attempt in which the chip is cleared of the last step that led there.
+// with each attempt that the checkpoint lists, if the chip is cleared of its last step that led there.
 func (j *Judge) ClearedIn() func(Checkpoint) iter.Seq2[ChipID, uint32] {
 	all := j.clearedSteps()
 	chips := slices.SortedFunc(maps.Keys(all), ChipID.compare)
@@ -176,7 +176,7 @@ func (j *Judge) ClearedIn() func(Checkpoint) iter.Seq2[ChipID, uint32] {
 			if len(chips) == 0 || c.Doubt.Reason != "" {
 				return
 			}
-			for _, last := range ancestry(c) {
+			for _, last := range listed(c.Certificate) {
 				holdsIt := func(s span) bool { return s.after.compare(last) < 0 && last.compare(s.last) <= 0 }
 				for _, chip := range chips {
 					if slices.ContainsFunc(all[chip], holdsIt) && !yield(chip, last.attempt) {

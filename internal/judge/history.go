@@ -311,6 +311,19 @@ func (h *history) lastSteps(c descendant) []point {
 	}).of(c)
 }
 
+// ancestry returns the steps that led to a state, oldest first, with one stretch for each attempt. Across a gap
+// it also has those that are at least as certain as asked.
+func (h *history) ancestry(c descendant, atLeast certainty) []stretch {
+	all := trace(h, func(all []stretch, s stretch) []stretch {
+		if s.certainty > atLeast {
+			return all
+		}
+		return append(all, s)
+	}).of(c)
+	slices.SortStableFunc(all, func(a, b stretch) int { return a.last.compare(b.last) }) // A host may list them in any order.
+	return all
+}
+
 // firstAmong traces the oldest of some steps that led to a state, or may have. steps has the first of each attempt.
 // The answer is zero if there is none.
 func (h *history) firstAmong(steps map[uint32]uint32, atLeast certainty) *tracer[point] {
