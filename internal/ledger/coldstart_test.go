@@ -162,3 +162,14 @@ func TestAnOverrideStartsNoEmptyLedgerInPlaceOfDamagedOnes(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAColdStartNotesTheRulesThatEachNodeKnows(t *testing.T) {
+	rs, peers := reports{}, []Peer{{"a", "a:1"}, {"b", "b:1"}}
+	for i, p := range peers {
+		rs[p.Name] = report{voter: voter{p, raftID(i + 1)}, Phase: waiting, DiskState: &diskState{}, Rules: uint32(3 * i)}
+	}
+	plan, err := planBootstrap(rs, peers)
+	if must(err); plan.roster.Rules["a"] != 0 || plan.roster.Rules["b"] != 3 {
+		t.Errorf("the roster has %v", plan.roster.Rules)
+	}
+}

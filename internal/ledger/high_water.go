@@ -72,23 +72,49 @@ func checkMoveIsRemembered(r roster, in Peer, rs reports) error {
 		"first restart one with a writable XDG_STATE_HOME, or with %[3]s=%s in its --cluster", ErrInvalid, old.Addr, in.Name, in.Addr)
 }
 
-// highWaterFile serialises the writes of Config.HighWaterFile.
+// highWaterPatience is how long a node waits for that file, which may be in a home folder that hangs.
+const highWaterPatience = 5 * time.Second
+
+var errHighWaterHangs = errors.New("its folder does not answer")
+
+// highWaterFile serialises the uses of Config.HighWaterFile.
 type highWaterFile struct {
 	sync.Mutex
 	failed bool
+	// overdue gets the result of a use that took too long. No other begins before that.
+	overdue chan error
+}
+
+// use runs a read or a write, and fails if that takes too long.
+func (file *highWaterFile) use(do func() error) error {
+	if file.overdue != nil && len(file.overdue) == 0 {
+		return errHighWaterHangs
+	}
+	done := make(chan error, 1)
+	go func() { done <- do() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(highWaterPatience):
+		file.overdue = done
+		return errHighWaterHangs
+	}
 }
 
 // loadHighWater reads the mark that an earlier process left.
 func (l *Ledger) loadHighWater() {
-	f, err := os.Open(l.cfg.HighWaterFile)
-	if err == nil {
-		defer f.Close()
-		var mark highWater
-		if err = json.NewDecoder(f).Decode(&mark); err == nil { // The end of a longer one may follow.
-			l.highWater = mark
+	var mark highWater
+	err := l.highWaterFile.use(func() error {
+		f, err := os.Open(l.cfg.HighWaterFile)
+		if err != nil {
+			return err
 		}
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		defer f.Close()
+		return json.NewDecoder(f).Decode(&mark) // The end of a longer one may follow.
+	})
+	if err == nil {
+		l.highWater = mark
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		l.cfg.Log.Warn("ledger: cannot read its high-water mark, so it cannot tell whether the disks were rolled back", "err", err)
 	}
 }
@@ -135,12 +161,15 @@ func (l *Ledger) changeHighWater(change func(*highWater)) {
 	data, _ := json.Marshal(l.highWater) // Plain fields cannot fail.
 	l.mu.Unlock()
 
-	os.MkdirAll(filepath.Dir(path), 0o700) // The next call tells of a failure.
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
+	err := file.use(func() error {
+		os.MkdirAll(filepath.Dir(path), 0o700) // The next call tells of a failure.
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
 		_, err = f.Write(data)
-		err = errors.Join(err, f.Close())
-	}
+		return errors.Join(err, f.Close())
+	})
 	if err != nil && !file.failed {
 		l.cfg.Log.Warn("ledger: cannot write its high-water mark, and so will not notice if the disks are rolled back; set XDG_STATE_HOME", "err", err)
 	}

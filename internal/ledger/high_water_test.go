@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
@@ -125,4 +127,19 @@ func TestPlanBootstrapTakesNoLedgerThatTheNodesHaveLeft(t *testing.T) {
 			t.Errorf("%v: %v", each, err)
 		}
 	}
+}
+
+func TestNodesStartAndStopThoughTheirMarksHang(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, n := range c.nodes { // To open a pipe waits for its other end.
+		must(os.MkdirAll(filepath.Dir(n.HighWaterFile), 0o700))
+		must(syscall.Mkfifo(n.HighWaterFile, 0o600))
+	}
+	c.start(c.nodes...)
+	c.awaitReady(c.nodes...)
+	c.nodes[0].write("first")
+	c.kill(c.nodes[1:]...)
+	c.start(c.nodes[1:]...)
+	c.expect("first", c.nodes...)
 }

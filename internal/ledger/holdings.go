@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -91,5 +92,6 @@ func (d *disk) keep(h *holdings) error {
 	if lines.Len() == 0 {
 		return nil
 	}
-	return writeFile(d.path("unconfirmed-"+timestamp()+".jsonl"), &lines)
+	path := d.path("unconfirmed-" + timestamp() + ".jsonl")
+	return cmp.Or(writeFile(path, &lines), syncPaths(path))
 }

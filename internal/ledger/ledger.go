@@ -68,6 +68,8 @@ type Status struct {
 	SizeBytes  int64  `json:"size_bytes"`
 	DiskFull   bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
 	Refused    bool   `json:"refused,omitempty"`   // it has refused an append for its quota, since it was started
+	// RulesOf has, by name, the newest rules that each member knew when it last joined, or 0. Do not modify it.
+	RulesOf map[string]uint32 `json:"-"`
 
 	leaderIsFull bool // as a follower last heard
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 )
@@ -40,8 +41,8 @@ func (l *Ledger) maintain(m *member) {
 			continue // damage has already stopped the member
 		}
 		full := errors.Is(l.disk.checkRoom(MaxAppendBytes), ErrFull)
-		if s := l.Status(); !slices.Equal(r.peers(), s.Members) || full != s.DiskFull {
-			l.update(func() { l.status.Members, l.status.DiskFull = r.peers(), full })
+		if s := l.Status(); !slices.Equal(r.peers(), s.Members) || full != s.DiskFull || !maps.Equal(r.Rules, s.RulesOf) {
+			l.update(func() { l.status.Members, l.status.DiskFull, l.status.RulesOf = r.peers(), full, r.Rules })
 		}
 		switch m.etcd.Leader() {
 		case m.etcd.ID():

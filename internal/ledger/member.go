@@ -85,7 +85,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	m.leaderCtx.Store(&m.ctx)
 	l.update(func() {
 		l.member, l.phase, l.diskState, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
-		l.status.History = r.History
+		l.status.History, l.status.RulesOf = r.History, r.Rules
 	})
 
 	var wg sync.WaitGroup

@@ -52,6 +52,8 @@ type roster struct {
 	Voters     []voter `json:"seats"`
 	// Clusters has each voter's command line as of its last start, for when it does not answer.
 	Clusters map[string][]Peer `json:"clusters,omitempty"`
+	// Rules has the newest that each voter knew at its last start, likewise. An earlier release leaves them all out.
+	Rules map[string]uint32 `json:"rules,omitempty"`
 	// Out and In are the voters that the last change removed and added. Either may be zero.
 	Out voter `json:"out,omitzero"`
 	In  voter `json:"in,omitzero"`
@@ -110,13 +112,14 @@ func (r roster) checkMembers(members []uint64) error {
 	return nil
 }
 
-// noting returns r with the command line that a node has reported.
+// noting returns r with the command line and the rules that a node has reported.
 func (r roster) noting(node report) roster {
-	clusters := map[string][]Peer{}
+	clusters, rules := map[string][]Peer{}, map[string]uint32{}
 	for _, s := range r.Voters {
-		clusters[s.Name] = r.Clusters[s.Name]
+		clusters[s.Name], rules[s.Name] = r.Clusters[s.Name], r.Rules[s.Name]
 	}
-	clusters[node.Name], r.Clusters = node.Status.Cluster, clusters
+	clusters[node.Name], rules[node.Name] = node.Status.Cluster, node.Rules
+	r.Clusters, r.Rules = clusters, rules
 	return r
 }
 

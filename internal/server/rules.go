@@ -12,7 +12,8 @@ import (
 )
 
 // A cluster is upgraded node by node, so a new kind of entry waits until every node has said that it knows the new
-// rules. The nodes pass that answer on to each other, so that one which is down afterwards holds nothing up.
+// rules. The nodes pass that answer on to each other, and the roster has what each said as it joined, so that one which
+// is down holds nothing up.
 const rulesInterval = time.Second
 
 // everyNodeKnows reports whether entries that need some rules may be written. It does no I/O.
@@ -28,7 +29,7 @@ func rulesOfAll(status ledger.Status, answers []*api.HelloResponse) uint32 {
 		if i := slices.IndexFunc(answers, func(a *api.HelloResponse) bool { return a.Node == peer.Name }); i >= 0 {
 			rules = min(rules, answers[i].LedgerRules)
 		} else if peer.Name != status.Name {
-			rules = 0
+			rules = min(rules, status.RulesOf[peer.Name])
 		}
 	}
 	for _, a := range answers {

@@ -30,3 +30,12 @@ func TestNewRulesWaitForEveryNodeToSayThatItKnowsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsDownCountsWithTheRulesThatItKnewAsItJoined(t *testing.T) {
+	for _, knew := range []uint32{0, 2, version.Rules} {
+		status := ledger.Status{Name: "a", Members: []ledger.Peer{{Name: "a"}, {Name: "b"}}, RulesOf: map[string]uint32{"b": knew}}
+		if got := rulesOfAll(status, nil); got != knew {
+			t.Errorf("rules %d, want %d", got, knew)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"os/exec"
 	"reflect"
 	"slices"
@@ -26,7 +27,7 @@ func must(t *testing.T, err error) {
 func TestWhatWeRelyOn(t *testing.T) {
 	dir, log, ctx, self := t.TempDir(), zap.NewNop(), t.Context(), Member{7, "n0", "http://127.0.0.1:1"}
 	want := []Record{{[]byte("head"), []byte("0"), 2}}
-	must(t, os.MkdirAll(Folders(dir)[0], 0o700))
+	must(t, os.MkdirAll(filepath.Dir(DatabasePath(dir)), 0o700))
 	must(t, Seed(log, DatabasePath(dir), []Member{self}, func(commit func([]Record)) (Position, error) {
 		commit(want)
 		return Position{Term: 3, Index: 10}, nil
@@ -112,7 +113,7 @@ func TestNoOtherPackageImportsEtcd(t *testing.T) {
 func TestADatabaseIsMappedWithRoomForItsQuota(t *testing.T) {
 	const quota = 32 << 30
 	dir, log, self := t.TempDir(), zap.NewNop(), Member{7, "n0", "http://127.0.0.1:1"}
-	must(t, os.MkdirAll(Folders(dir)[0], 0o700))
+	must(t, os.MkdirAll(filepath.Dir(DatabasePath(dir)), 0o700))
 	must(t, Seed(log, DatabasePath(dir), []Member{self}, func(func([]Record)) (Position, error) { return Position{1, 1}, nil }))
 	_, err := WriteLog(log, dir, self.ID, 99, 1)
 	must(t, err)

@@ -55,9 +55,9 @@ func ReceivedDatabasePath(dir string, index uint64) string {
 	return filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", index))
 }
 
-// Folders are those that hold the database, the innermost first.
-func Folders(dir string) []string {
-	return []string{datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir}
+// openUnsynced opens a database that nothing depends on yet. Each commit would otherwise wait for the disk twice.
+func openUnsynced(logger *zap.Logger, path string) backend.Backend {
+	return backend.NewDefaultBackend(logger, path, func(c *backend.BackendConfig) { c.UnsafeNoFsync = true })
 }
 
 // ReadDatabase visits the records of all revisions in order, and returns the last log entry that was applied.
@@ -118,9 +118,9 @@ func ReadLog(logger *zap.Logger, dir string) (Position, []LogEntry, error) {
 }
 
 // Seed writes a new database at path, with the given raft members. fill supplies the records: it calls commit
-// once for each revision, and returns the position of the log that those records reflect.
+// once for each revision, and returns the position of the log that those records reflect. The caller must sync the file.
 func Seed(logger *zap.Logger, path string, members []Member, fill func(commit func([]Record)) (Position, error)) error {
-	db := backend.NewDefaultBackend(logger, path)
+	db := openUnsynced(logger, path)
 	defer db.Close()
 	store := mvcc.NewStore(logger, db, &lease.FakeLessor{}, mvcc.StoreConfig{})
 	defer store.Close()
@@ -148,8 +148,9 @@ func Seed(logger *zap.Logger, path string, members []Member, fill func(commit fu
 
 // WriteLog gives the database in dir a raft log that begins with a snapshot at its last applied entry.
 // The node will have the given ID, and a term of at least minTerm. It returns the database's members.
+// The caller must sync all that is in dir.
 func WriteLog(logger *zap.Logger, dir string, id, clusterID, minTerm uint64) (members []uint64, err error) {
-	db := backend.NewDefaultBackend(logger, DatabasePath(dir))
+	db := openUnsynced(logger, DatabasePath(dir))
 	defer db.Close()
 	index, term := schema.ReadConsistentIndex(db.ReadTx())
 	cluster := membership.NewCluster(logger)
@@ -164,15 +165,19 @@ func WriteLog(logger *zap.Logger, dir string, id, clusterID, minTerm uint64) (me
 	schema.MustUnsafeSaveConfStateToBackend(logger, tx, &voters)
 	tx.Unlock()
 
+	snapshotSaved := make(chan error, 1) // That and the log's creation always wait for the disk, so they do it side by side.
+	snapshot := raftpb.Snapshot{
+		Data:     etcdserver.GetMembershipInfoInV2Format(logger, cluster),
+		Metadata: raftpb.SnapshotMetadata{Index: index, Term: term, ConfState: voters},
+	}
+	go func() { snapshotSaved <- snap.New(logger, datadir.ToSnapDir(dir)).SaveSnap(snapshot) }()
 	log, err := wal.Create(logger, datadir.ToWALDir(dir), pbutil.MustMarshal(&pb.Metadata{NodeID: id, ClusterID: clusterID}))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, <-snapshotSaved)
 	}
+	log.SetUnsafeNoFsync()
 	return voters.Voters, errors.Join(
-		snap.New(logger, datadir.ToSnapDir(dir)).SaveSnap(raftpb.Snapshot{
-			Data:     etcdserver.GetMembershipInfoInV2Format(logger, cluster),
-			Metadata: raftpb.SnapshotMetadata{Index: index, Term: term, ConfState: voters},
-		}),
+		<-snapshotSaved,
 		log.SaveSnapshot(walpb.Snapshot{Index: index, Term: term, ConfState: &voters}),
 		log.Save(raftpb.HardState{Term: max(term, minTerm), Commit: index}, nil),
 		log.Close())
