@@ -190,7 +190,7 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[trainer,s3]' psutil s3fs sdcguard torchao
+	build/lock/bin/pip install -q '.[trainer]' psutil sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 

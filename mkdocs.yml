@@ -15,7 +15,6 @@ nav:
       - Your own PyTorch loop: docs/pytorch.md
       - A trainer without PyTorch: docs/integration.md
       - docs/checkpoints.md
-      - docs/object-stores.md
       - docs/verify.md
       - docs/delivery.md
       - examples/README.md

@@ -124,7 +124,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Saving in the background](saving-in-the-background.md) |
 | | [Leads after 0.4.0](leads-after-0.4.0.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
-| | [A run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |
+| | Not in the product: [a run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |
 | | [Object stores in Go](object-stores-in-go.md) |
 | | [Proofs and looking back on an object store](proofs-on-a-store.md) |
 | | [All that a step reads and leaves](all-that-a-step-reads-and-leaves.md) |

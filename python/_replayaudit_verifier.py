@@ -24,35 +24,23 @@ _CAP_SYS_ADMIN = 21
 _IGNORED = "_REPLAYAUDIT_IGNORED"
 
 
-class _AfterImport:
-    """Calls `wrap` with the module of that name, once the script has imported it."""
-
-    def __init__(self, name: str, wrap: Callable[[ModuleType], None]) -> None:
-        self._name, self._wrap, self._is_finding = name, wrap, False
-
-    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
-        if name != self._name or self._is_finding:
-            return None
-        self._is_finding = True
-        try:
-            spec = importlib.util.find_spec(name)
-        finally:
-            self._is_finding = False
-        if spec and spec.loader:
-            load = functools.partial(self._load, spec.loader.exec_module)
-            vars(spec.loader)["exec_module"] = load
-        return spec
-
-    def _load(self, load: Callable[[ModuleType], None], module: ModuleType) -> None:
-        load(module)
-        self._wrap(module)
-
-
-def _pose_before_groups(c10d: ModuleType) -> None:
+class _BeforeGroups:
     """Has a replayer import the audit, and so take its rank, before its script makes any group.
 
     The script may import it only later. A launcher, which must not pose as a rank, makes no group.
     """
+
+    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+        if name != "torch.distributed.distributed_c10d":
+            return None
+        sys.meta_path.remove(self)
+        if (spec := importlib.util.find_spec(name)) and spec.loader:
+            vars(spec.loader)["exec_module"] = functools.partial(_wrap, spec.loader.exec_module)
+        return spec
+
+
+def _wrap(load: Callable[[ModuleType], None], c10d: ModuleType) -> None:
+    load(c10d)
 
     @functools.wraps(start := c10d.init_process_group)
     def posing(*args: object, **kwargs: object) -> object:
@@ -70,8 +58,7 @@ def enter() -> None:
             for number in os.environ.pop(_IGNORED, "").split():
                 signal.signal(int(number), signal.SIG_IGN)
             if os.environ.get("REPLAYAUDIT_LOOK_BACK"):
-                c10d = "torch.distributed.distributed_c10d"
-                sys.meta_path.insert(0, _AfterImport(c10d, _pose_before_groups))
+                sys.meta_path.insert(0, _BeforeGroups())
             return
         problem = (
             "Have its command pass REPLAYAUDIT_VERIFY on to every worker, "
@@ -90,20 +77,6 @@ def enter() -> None:
     os._exit(1)
 
 
-def guard_stores() -> None:
-    """Extends the view that this process was started in, if any, to object stores."""
-
-    def guard(client: ModuleType) -> None:
-        view = importlib.import_module("replayaudit.storage.view")
-        if client.__name__ == "botocore.client":  # The other imports this one.
-            view.enter()
-        view.guard(client)
-
-    if is_in_a_view():
-        for name in "botocore.client", "aiobotocore.client":
-            sys.meta_path.insert(0, _AfterImport(name, guard))
-
-
 def is_in_a_view() -> bool:
     return b"\nreplayaudit-view " in Path("/proc/thread-self/mounts").read_bytes()
 
@@ -115,30 +88,32 @@ def for_leave_to_mount() -> list[str]:
     return [] if may_mount else ["unshare", "--map-current-user", "--keep-caps", "--mount"]
 
 
+def saves_named_as(target: Path) -> list[Path]:
+    """The checkpoints that were moved aside from that path, and then the one that is there now."""
+    moved = (each / target.name for each in target.parent.glob("replayaudit-previous/step-*"))
+    return [*filter(Path.exists, moved), target]
+
+
 def _places() -> list[str]:
     """The options for `replayaudit private-view`. There are none without an order."""
-    board = os.environ.get("REPLAYAUDIT_LOOK_BACK", "")
-    if "://" in (order := board or os.environ.get("REPLAYAUDIT_VERIFY", "")):
-        return [f"--run={order}", f"--output={order}"]  # Nothing of a store is mounted.
-    if board:
+    if board := os.environ.get("REPLAYAUDIT_LOOK_BACK"):
         run = Path(json.loads(Path(board, "order.json").read_bytes())["folder"])
         return [f"--proof={Path(board).resolve()}", f"--run={run}", f"--output={run}"]
-    if not order:
+    if not (order := os.environ.get("REPLAYAUDIT_VERIFY")):
         return []
     run = _run_of(target := Path(order).resolve())
-    orders = (each.parent for each in Path(run).glob("attempt-*-verified*/order"))
+    orders = (each.parent for each in run.glob("attempt-*-verified*/order"))
     places = [f"--proof={each}" for each in orders if not (each / "taken").exists()]
     return [*places, f"--run={run}", f"--output={target.parent}"]
 
 
-def _run_of(target: Path) -> str:
+def _run_of(target: Path) -> Path:
     """A framework's manifest names the run's folder. A loop's checkpoint lies in it."""
-    moved = (each / target.name for each in target.parent.glob("replayaudit-previous/step-*"))
-    for each in target, *moved:
+    for each in reversed(saves_named_as(target)):
         for notes in each, Path(f"{each}.audit"):
             with contextlib.suppress(OSError, ValueError, KeyError):
-                return str(json.loads((notes / "manifest.json").read_bytes())["folder"])
-    return str(target.parent)
+                return Path(json.loads((notes / "manifest.json").read_bytes())["folder"])
+    return target.parent
 
 
 def _go_on(program: str, *arguments: str) -> None:

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,12 +32,11 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		var unread error
 		if !all.Stale && len(all.Checkpoints) > 0 {
-			unread = q.heedMarks(ctx, args[0], all.Checkpoints)
+			q.heedMarks(ctx, args[0], all.Checkpoints)
 		}
 		usable := slices.ContainsFunc(all.Checkpoints, (*api.CheckpointStatus).GetAvailable)
-		return q.print(all, func() { printCheckpoints(q.out, all) }, cmp.Or(unread, findingIf(!usable)))
+		return q.print(all, func() { printCheckpoints(q.out, all) }, findingIf(!usable))
 	})
 }
 

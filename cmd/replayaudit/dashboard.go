@@ -32,10 +32,9 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 	}
 	port := cmd.Flags().Uint16("port", 0, "the port on 127.0.0.1, as for an SSH tunnel (default any free one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx := cmd.Context()
-		folder, _ := identity.AuditFolder(args[0]) // No run on a store has its own service.
-		if folder == "" || !embedded.Exists(folder) {
-			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", args[0])}
+		ctx, folder := cmd.Context(), identity.AuditFolder(args[0])
+		if !embedded.Exists(folder) {
+			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", folder)}
 		}
 		if err := formerService(folder); err != nil {
 			return err

@@ -25,7 +25,6 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill"
 	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -36,8 +35,7 @@ func init() {
 		Long: `Write the model of a run's last checkpoint into the new folder OUT, with a certificate of its grade.
 A Hugging Face model loads with from_pretrained. Any other is a state dict, in safetensors.
 The checkpoint must be clean, unless you give --accept. One in doubt is never delivered.
-OUT appears only once it is whole. At an s3:// URL its certificate does, and $TMPDIR needs room for the model.
-Anyone can then check it, with 'replayaudit check-model' or 'sha256sum -c SHA256SUMS'.
+OUT appears only once it is whole. Anyone can then check it, with 'replayaudit check-model' or 'sha256sum -c SHA256SUMS'.
 It needs PyTorch, in the Python that this command was installed with, and no GPU.
 
 Exit codes:
@@ -157,7 +155,7 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 		}
 	}
 	// Only now are all of the checkpoint's files hashed, so that damage in the meantime counts too.
-	digest, err := draft.Publish(ctx, c, func() error {
+	digest, err := draft.Publish(c, func() error {
 		now, _, err := d.choose(ctx, folder, false)
 		if err == nil && (now.Path != chosen.Path || now.State != chosen.State || now.Grade != chosen.Grade) {
 			err = fmt.Errorf("%s is damaged or no longer on offer; give the command again", chosen.Path)
@@ -167,7 +165,7 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 	if err != nil {
 		return err
 	}
-	if err = exports.Add(folder, storage.Join(draft.Out, delivery.CertificateName), made.Lineage); err != nil {
+	if err = exports.Add(folder, filepath.Join(draft.Out, delivery.CertificateName), made.Lineage); err != nil {
 		fmt.Fprintf(d.q.err, "If a doubt about this model comes later, it will get no mark: %v.\n", err)
 	}
 	for _, each := range made.Remarks {

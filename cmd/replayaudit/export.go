@@ -50,13 +50,13 @@ Exit codes:
 		}
 		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
 		// This must match the library's RunFolder.convicted_call_path.
-		call := storage.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
+		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
 		answer.Folder, answer.Doubtful = "", nil // The run's paths and other suspects are not for the vendor.
 		if err := writeBundle(bundle, answer); err != nil {
 			return err
 		}
 		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
-		if _, err := storage.Stat(call); storage.IsAbsent(err) {
+		if _, err := os.Stat(call); storage.IsAbsent(err) {
 			fmt.Fprintf(q.out, "It has the verdict and its claims. There is no reproducer, since this machine sees no saved call at %s.\n", call)
 			return nil
 		} else if err != nil {

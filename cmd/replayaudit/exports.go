@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -66,17 +66,15 @@ func (q *query) visibleFolder(ctx context.Context, run string) (folder string, e
 	if q.folder == "" {
 		folder, err = q.folderOf(ctx, run)
 	} else {
-		folder, err = storage.Abs(q.folder)
+		folder, err = filepath.Abs(q.folder)
 	}
 	if err != nil {
 		return "", err
 	}
-	if seen := identity.Look(folder); storage.Failure(seen.Unread) != nil {
-		return "", seen.Unread
-	} else if seen.Run == "" {
+	if identity.Look(folder).Run == "" {
 		return "", exitError{exitFinding, fmt.Errorf("this machine cannot see the run's folder, %s", folder)}
 	}
-	return storage.Abs(folder)
+	return filepath.Abs(folder)
 }
 
 func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]exports.Export, error) {

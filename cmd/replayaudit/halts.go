@@ -88,7 +88,7 @@ Exit codes:
 
 // asCertified spells a checkpoint's path as the run's newest certificate for that place does. Either may lead through a link.
 func asCertified(ctx context.Context, q *query, run, path string) (string, error) {
-	path, err := storage.Abs(path)
+	path, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
 	}
@@ -99,8 +99,8 @@ func asCertified(ctx context.Context, q *query, run, path string) (string, error
 			return "", err
 		}
 		for _, c := range page.Checkpoints {
-			if c.Path == path || storage.Same(storage.Dir(path), storage.Dir(c.Path)) { // This machine need not see it.
-				if unlisted = storage.Join(storage.Dir(c.Path), filepath.Base(path)); unlisted == storage.Join(c.Path) {
+			if c.Path == path || storage.Same(filepath.Dir(path), filepath.Dir(c.Path)) { // This machine need not see it.
+				if unlisted = filepath.Join(filepath.Dir(c.Path), filepath.Base(path)); unlisted == filepath.Join(c.Path) {
 					return c.Path, nil
 				}
 			}

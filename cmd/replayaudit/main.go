@@ -16,7 +16,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -59,7 +58,6 @@ func main() {
 			endings = append(endings, syscall.SIGHUP)
 		}
 		ctx, stop = signal.NotifyContext(ctx, endings...)
-		storage.HurryAfter(ctx)
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())

@@ -45,7 +45,7 @@ const exitCodesHelp = `
 
 const runHelp = `
 
-RUN is the run's name, its full name NAME@ID, or its folder (any path with a slash in it, or an s3:// URL).
+RUN is the run's name, its full name NAME@ID, or its folder (any path with a slash in it).
 Scripts should give the folder, because another job may take the same name.
 A job that was given no service has its own, and only its folder leads to that.`
 
@@ -95,9 +95,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		service := addresses()
 		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
 		if takesRun && len(args) > 0 {
-			if inside, err := identity.AuditFolder(args[0]); err != nil {
-				return err
-			} else if inside != args[0] && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
+			if inside := identity.AuditFolder(args[0]); inside != args[0] && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
 				args[0] = inside
 			}
 		}

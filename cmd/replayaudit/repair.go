@@ -50,9 +50,7 @@ Exit codes:
 		standing := len(request.Verdicts) + len(request.Suspicions)
 		switch {
 		case standing > 0:
-			if test, unread := q.lastHostTest(ctx, args[0], record); unread != nil && !*despiteTest {
-				return exitError{exitFinding, fmt.Errorf("nothing was recorded, since the host may have failed test-host: %w. Try again, or give --despite-test", unread)}
-			} else if test != nil && !test.Passed && !*despiteTest {
+			if test := q.lastHostTest(ctx, args[0], record); test != nil && !test.Passed && !*despiteTest {
 				return exitError{exitFinding, fmt.Errorf("nothing was recorded. %s Test it again, or give --despite-test", test)}
 			} else if test != nil && *note != "" && len(*note) < 600 { // A note may have 1,024 bytes.
 				request.Note += fmt.Sprintf(" (%.400s)", test)

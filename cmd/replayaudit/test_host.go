@@ -65,7 +65,7 @@ Exit codes:
 }
 
 // lastHostTest returns the outcome of test-host for a machine's host, if one is newer than all that stands against it.
-func (q *query) lastHostTest(ctx context.Context, host string, record *api.MachineResponse) (*lookback.HostTest, error) {
+func (q *query) lastHostTest(ctx context.Context, host string, record *api.MachineResponse) *lookback.HostTest {
 	var times []time.Time
 	for _, v := range record.Verdicts {
 		host, times = v.Host, append(times, v.Time.AsTime())
@@ -78,9 +78,8 @@ func (q *query) lastHostTest(ctx context.Context, host string, record *api.Machi
 	for _, run := range status.GetRuns() {
 		folders = append(folders, run.Folder)
 	}
-	test, unread := lookback.LastHostTest(folders, host)
-	if test != nil && slices.ContainsFunc(times, test.Time.Before) {
-		test = nil
+	if test := lookback.LastHostTest(folders, host); test != nil && !slices.ContainsFunc(times, test.Time.Before) {
+		return test
 	}
-	return test, unread
+	return nil
 }

@@ -18,29 +18,16 @@ import (
 // readElsewhere are the flags that take free text or addresses, which are checked where they are read.
 var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster", "serials", "hosts-from"}
 
-// onAStore has the flags and the arguments that may be s3:// URLs, as their commands' usage spells them.
-var onAStore = []string{
-	"RUN", "deliver OUT", "check-model FOLDER", "dashboard FOLDER", "deliver --add", "doctor --folder", "lift-halt --trust", "supervise --folder", "verify --checkpoint",
-	"serve-log --secret", "serve-log --notes", "private-view --run", "private-view --output", "private-view --proof",
-}
-
-// asMeant returns a flag's value or an argument, with a store's URL in its one spelling.
-func asMeant(cmd *cobra.Command, name, value string) (string, error) {
-	if !slices.Contains(onAStore, name) && !slices.Contains(onAStore, cmd.Name()+" "+name) {
-		return value, cmp.Or(typed.NotURL(value), typed.NoStrays(value))
-	}
-	return typed.Place(value)
-}
-
 // checkTyped runs before every command. It refuses an unknown variable, and a URL or stray characters in any
 // other flag or argument, so that a new flag is covered too.
 func checkTyped(cmd *cobra.Command, args []string) error {
+	check := func(value string) error { return cmp.Or(typed.NotURL(value), typed.NoStrays(value)) }
 	err := typed.Spelt("REPLAYAUDIT_SERVICE", "REPLAYAUDIT_CREDENTIAL", "REPLAYAUDIT_WEBHOOK", client.AcceptDoubtful)
 	if cmd.Name() != "check" { // A prolog passes a host that it cannot check.
 		err = cmp.Or(err, typed.AllKnown())
 	}
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-		if problem := respell(cmd, flag); problem != nil {
+		if problem := check(flag.Value.String()); problem != nil && !slices.Contains(readElsewhere, flag.Name) {
 			err = fmt.Errorf("--%s %w", flag.Name, problem)
 		} else if flag.Changed && flag.Value.String() == "" && (flag.Name == "data" || flag.Name == "spool" && cmd.Name() == "agent") {
 			err = fmt.Errorf("--%s is empty; give a folder", flag.Name) // It would mean the current one.
@@ -49,36 +36,12 @@ func checkTyped(cmd *cobra.Command, args []string) error {
 	if dash := cmd.ArgsLenAtDash(); dash >= 0 && strings.Contains(cmd.Use, "COMMAND") {
 		args = args[:dash] // The rest belongs to the job.
 	}
-	names := strings.Fields(cmd.Use + strings.Repeat(" ARGUMENT", len(args)))[1:]
-	for i := range args {
-		if !strings.Contains(cmd.Use, "HOST:PORT") && err == nil {
-			args[i], err = asMeant(cmd, strings.Trim(names[i], "[]"), args[i])
+	for _, arg := range args {
+		if !strings.Contains(cmd.Use, "HOST:PORT") {
+			err = cmp.Or(err, check(arg))
 		}
 	}
 	return err
-}
-
-func respell(cmd *cobra.Command, flag *pflag.Flag) error {
-	if slices.Contains(readElsewhere, flag.Name) {
-		return nil
-	}
-	values := []string{flag.Value.String()}
-	list, isList := flag.Value.(pflag.SliceValue)
-	if isList {
-		values = list.GetSlice()
-	}
-	for i, value := range values {
-		meant, err := asMeant(cmd, "--"+flag.Name, value)
-		if values[i] = meant; err == nil && meant != value && isList {
-			err = list.Replace(values)
-		} else if err == nil && meant != value {
-			err = flag.Value.Set(meant)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // decimal is a flag for a whole number. pflag alone would take 0001000, as in a checkpoint's name, for octal.

@@ -52,23 +52,17 @@ func (q *query) held(ctx context.Context, run string) *api.Held {
 }
 
 // heedMarks calls a run's checkpoints unusable if `resume` would refuse them, as its ledger may have lost a halt.
-func (q *query) heedMarks(ctx context.Context, run string, checkpoints []*api.CheckpointStatus) error {
+func (q *query) heedMarks(ctx context.Context, run string, checkpoints []*api.CheckpointStatus) {
 	if q.ownService != "" { // Its ledger is in the folder.
-		return nil
+		return
 	}
 	status, _ := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
 	for _, r := range status.GetRuns() {
 		lossOf := notes.Losses(r.Folder, r.FullName, func() *api.Held { return q.held(ctx, r.FullName) })
 		for _, c := range checkpoints {
-			if loss, err := lossOf(c); err != nil {
-				return exitError{exitStale, fmt.Errorf("the run's folder may hold a note against its checkpoints: %w", err)}
-			} else if c.Available && loss != "" {
+			if loss := lossOf(c); c.Available && loss != "" {
 				c.Available, c.Problem = false, loss
 			}
 		}
-		if r.Unread != "" {
-			return exitError{exitStale, fmt.Errorf("some of these may be gone, since %s", r.Unread)}
-		}
 	}
-	return nil
 }

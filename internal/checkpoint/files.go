@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -51,28 +52,24 @@ func Visible(c *pb.Checkpoint) bool { return checkVisible(c) == nil }
 
 // checkVisible returns nil or an ErrUnseen.
 func checkVisible(c *pb.Checkpoint) error {
-	if !storage.IsAbs(c.GetPath()) {
+	if !filepath.IsAbs(c.GetPath()) {
 		return errNoFolder
 	}
 	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
-	parent, _, moved := strings.Cut(storage.Join(c.GetPath()), "/"+movedAside+"/")
+	parent, _, moved := strings.Cut(filepath.Join(c.GetPath()), "/"+movedAside+"/")
 	if !moved {
-		parent = storage.Dir(parent)
+		parent = filepath.Dir(parent)
 	}
-	info, err := storage.Stat(parent)
+	info, err := os.Stat(parent)
 	if err == nil && info.IsDir() && !IsEmpty(parent) {
 		return nil
 	} else if errors.Is(err, unix.EIO) {
 		err = fmt.Errorf("%w: %w", errNoFolder, err)
-	} else if err = storage.Failure(err); err != nil {
-		return unseen("its folder", err)
 	}
-	for folder := parent; folder != storage.Dir(folder); folder = storage.Dir(folder) {
+	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
 		for _, label := range []string{"run.json", "replayaudit/run.json"} {
-			if _, err := storage.Lstat(storage.Join(folder, label)); err == nil {
+			if _, err := os.Lstat(filepath.Join(folder, label)); err == nil {
 				return nil
-			} else if storage.Failure(err) != nil {
-				return unseen("its folder", err)
 			}
 		}
 	}
@@ -81,8 +78,8 @@ func checkVisible(c *pb.Checkpoint) error {
 
 // IsEmpty reports whether a folder is known to hold nothing. So does a mount point whose storage is away.
 func IsEmpty(folder string) bool {
-	isEmpty := !storage.OnStore(folder) // There a folder exists only while it holds something.
-	return isEmpty && storage.Visit(folder, func(fs.DirEntry) bool { isEmpty = false; return false }) == nil && isEmpty
+	isEmpty := true
+	return storage.Visit(folder, func(fs.DirEntry) bool { isEmpty = false; return false }) == nil && isEmpty
 }
 
 func unseen(name string, cause error) error { return fmt.Errorf("%w: %s: %w", ErrUnseen, name, cause) }
@@ -94,9 +91,7 @@ func explain(c *pb.Checkpoint, name string, err error) error {
 		return unseen(name, err)
 	} else if err := checkVisible(c); err != nil {
 		return err
-	} else if _, err := storage.Lstat(c.Path); storage.Failure(err) != nil {
-		return unseen(name, err)
-	} else if err != nil {
+	} else if _, err := os.Lstat(c.Path); err != nil {
 		return ErrGone
 	}
 	return fmt.Errorf("%s is missing", name)
@@ -118,22 +113,13 @@ type place struct {
 	*pb.Checkpoint
 	folder string
 	single fs.FileInfo // nil unless it is such a file
-	survey storage.Survey
 }
 
-func placeOf(c *pb.Checkpoint) (p place, err error) {
-	p = place{Checkpoint: c, folder: c.Path}
-	info, err := storage.Lstat(c.Path)
-	if err == nil && info.Mode().IsRegular() {
-		p.folder, p.single = c.Path+".audit", info
+func placeOf(c *pb.Checkpoint) place {
+	if info, err := os.Lstat(c.Path); err == nil && info.Mode().IsRegular() {
+		return place{c, c.Path + ".audit", info}
 	}
-	if err = storage.Failure(err); err == nil {
-		p.survey, err = storage.SurveyOf(p.folder)
-	}
-	if err != nil {
-		return p, unseen("its folder", err)
-	}
-	return p, nil
+	return place{Checkpoint: c, folder: c.Path}
 }
 
 func (p place) isItself(name string) bool { return p.single != nil && name == filepath.Base(p.Path) }
@@ -142,14 +128,14 @@ func (p place) locate(name string) string {
 	if p.isItself(name) {
 		return p.Path
 	}
-	return storage.Join(p.folder, name)
+	return filepath.Join(p.folder, name)
 }
 
 func (p place) stat(name string, followLink bool) (fs.FileInfo, error) {
 	if p.isItself(name) {
 		return p.single, nil
 	}
-	return p.survey(name, followLink)
+	return storage.Stat(p.locate(name), followLink)
 }
 
 // read returns the beginning of one of the files.
@@ -164,17 +150,14 @@ func (p place) read(name string, limit int64) ([]byte, error) {
 
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
 func statFiles(c *pb.Checkpoint) (p place, stamps []storage.Stamp, err error) {
-	if !storage.OnStore(c.GetPath()) { // There that costs requests, and explain does it if a file is missing.
-		if err := checkVisible(c); err != nil {
-			return p, nil, err
-		}
+	if err := checkVisible(c); err != nil {
+		return p, nil, err
 	}
 	if len(c.GetFiles()) == 0 {
 		return p, nil, errors.New("it has no files")
 	}
-	if p, err = placeOf(c); err != nil {
-		return p, nil, err
-	} else if err := p.markedDamaged(); err != nil {
+	p = placeOf(c)
+	if err := p.markedDamaged(); err != nil {
 		return p, nil, err
 	}
 	stamps = make([]storage.Stamp, len(c.Files))
@@ -248,7 +231,7 @@ func (p place) hashFiles() error {
 func (p place) hashEach(files []*pb.File) (unread error) {
 	for i, found := range p.digests(len(files), func(i int) string { return files[i].Name }) {
 		if found.err != nil {
-			if unread = explain(p.Checkpoint, files[i].Name, found.err); !errors.Is(unread, ErrUnseen) || storage.Failure(unread) != nil {
+			if unread = explain(p.Checkpoint, files[i].Name, found.err); !errors.Is(unread, ErrUnseen) {
 				return unread
 			}
 		} else if found.digest != files[i].Digest {
@@ -263,26 +246,12 @@ type hashing struct {
 	err    error
 }
 
-// digests hashes so many files, in order. It reads several objects at once, since one connection to a store is slow.
+// digests hashes so many files, in order.
 func (p place) digests(count int, nameOf func(int) string) iter.Seq2[int, hashing] {
-	atOnce := 1
-	if storage.OnStore(p.Path) {
-		atOnce = 16
-	}
 	return func(yield func(int, hashing) bool) {
-		for from := 0; from < count; from += atOnce {
-			batch := make([]hashing, min(atOnce, count-from))
-			var all sync.WaitGroup
-			hash := func(i int) { batch[i].digest, batch[i].err = Digest(p.locate(nameOf(from + i))) }
-			for i := 1; i < len(batch); i++ {
-				all.Go(func() { hash(i) })
-			}
-			hash(0)
-			all.Wait()
-			for i, found := range batch {
-				if !yield(from+i, found) {
-					return
-				}
+		for i := range count {
+			if digest, err := Digest(p.locate(nameOf(i))); !yield(i, hashing{digest, err}) {
+				return
 			}
 		}
 	}

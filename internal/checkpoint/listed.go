@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -32,20 +31,16 @@ type listing struct {
 }
 
 // readListing returns an empty one unless the manifest is as certified. If it is not, hashFiles says so.
-// Only a store's failure is an error.
-func (p place) readListing() (l listing, err error) {
+func (p place) readListing() (l listing) {
 	i := slices.IndexFunc(p.Files, func(f *pb.File) bool { return f.Name == manifest })
 	if i < 0 {
-		return l, nil
+		return l
 	}
-	text, err := p.read(manifest, maxManifestBytes)
-	if storage.Failure(err) != nil {
-		return l, unseen(manifest, err)
-	}
+	text, _ := p.read(manifest, maxManifestBytes)
 	if sum := xxh3.Hash128(text).Bytes(); hex.EncodeToString(sum[:]) != p.Files[i].Digest || json.Unmarshal(text, &l) != nil {
-		return listing{}, nil
+		return listing{}
 	}
-	return l, nil
+	return l
 }
 
 // uncertified returns the names of the listed files, unless the certificate has them all.
@@ -65,12 +60,9 @@ func (l listing) uncertified(c *pb.Checkpoint) []string {
 
 // statListed checks that the files which only the manifest lists are there, at their sizes.
 func (p place) statListed() error {
-	l, err := p.readListing()
-	if err != nil {
-		return err
-	}
+	l := p.readListing()
 	names, total := l.uncertified(p.Checkpoint), new(atomic.Int64)
-	err = forEachFile(names, func(_ int, name string) error {
+	err := forEachFile(names, func(_ int, name string) error {
 		if !filepath.IsLocal(name) {
 			return fmt.Errorf("its manifest lists %q, which is outside it", name)
 		}
@@ -92,10 +84,5 @@ func (p place) statListed() error {
 
 // FullyHashed reports whether Verify reads all of c's files. Of the others it checks only the size.
 func FullyHashed(c *pb.Checkpoint) bool {
-	p, err := placeOf(c)
-	if err != nil || totalBytes(c) > MaxHashedBytes {
-		return false
-	}
-	l, err := p.readListing()
-	return err == nil && l.uncertified(c) == nil
+	return totalBytes(c) <= MaxHashedBytes && placeOf(c).readListing().uncertified(c) == nil
 }

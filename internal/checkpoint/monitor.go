@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -122,8 +123,7 @@ func (m *Monitor) look(hashed hashResult) {
 	}
 	if err == nil {
 		err = m.hashed.err
-		// A store scrubs its own disks, and may charge for each byte that is read.
-		if !m.rehashing && time.Now().After(m.hashed.due) && !storage.OnStore(p.Path) {
+		if !m.rehashing && time.Now().After(m.hashed.due) {
 			m.rehashing = true
 			go m.rehash(p, stamps)
 		}
@@ -135,7 +135,7 @@ func (m *Monitor) look(hashed hashResult) {
 
 func (m *Monitor) stat() (place, []storage.Stamp, error) {
 	if m.list != nil {
-		if _, err := storage.Stat(m.checkpoint.Path); err != nil {
+		if _, err := os.Stat(m.checkpoint.Path); err != nil {
 			return place{}, nil, explain(m.checkpoint, "its folder", err)
 		}
 		listed, err := m.list()
@@ -163,7 +163,7 @@ func (p place) hash(stamps []storage.Stamp) hashResult {
 	if size := totalBytes(p.Checkpoint); size <= MaxHashedBytes {
 		rest = max(rest, time.Duration(size/rehashBytesPerS)*time.Second)
 	}
-	if slices.ContainsFunc(stamps, func(s storage.Stamp) bool { return start.Sub(time.Unix(0, s.ChangedNs)).Abs() < clockTick }) || storage.Failure(err) != nil {
+	if slices.ContainsFunc(stamps, func(s storage.Stamp) bool { return start.Sub(time.Unix(0, s.ChangedNs)).Abs() < clockTick }) {
 		stamps = nil
 	}
 	return hashResult{stamps: stamps, err: err, due: time.Now().Add(rest)}

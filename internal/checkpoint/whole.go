@@ -24,10 +24,7 @@ func VerifyWhole(c *pb.Checkpoint) error {
 	if err := p.hashEach(c.Files); err != nil {
 		return err
 	}
-	l, err := p.readListing()
-	if err != nil {
-		return err
-	}
+	l := p.readListing()
 	names := l.uncertified(c)
 	if names != nil && l.SizeBytes > 0 {
 		return l.checkShards(p)

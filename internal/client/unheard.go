@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -42,7 +43,7 @@ func CheckpointsAfter(folder string, after Point) ([]Point, error) {
 		return nil, nil
 	}
 	own, err1 := pointsIn(folder)
-	trails, err2 := pointsIn(storage.Join(folder, "trails"))
+	trails, err2 := pointsIn(filepath.Join(folder, "trails"))
 	points := slices.DeleteFunc(append(own, trails...), func(p Point) bool { return p.Compare(after) <= 0 })
 	slices.SortFunc(points, Point.Compare)
 	return slices.Compact(points), cmp.Or(err1, err2)
@@ -90,7 +91,7 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 	if len(later) == 0 {
 		return nil
 	}
-	reported, err := storage.ReadFile(storage.Join(folder, "reported"))
+	reported, err := storage.ReadFile(filepath.Join(folder, "reported"))
 	if err != nil && !storage.IsAbsent(err) {
 		return fmt.Errorf("cannot tell which checkpoints were reported: %w", err)
 	}

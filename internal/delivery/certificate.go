@@ -62,10 +62,8 @@ func (c *Certificate) sums(digest string) []byte {
 // Check returns a folder's certificate and its SHA-256, if the folder has just the files that it lists. Hidden ones do not
 // count, as git and model hubs add theirs.
 func Check(folder string) (c *Certificate, digest string, err error) {
-	data, err := readSmall(storage.Join(folder, CertificateName))
-	if storage.Failure(err) != nil {
-		return nil, "", err
-	} else if err != nil {
+	data, err := readSmall(filepath.Join(folder, CertificateName))
+	if err != nil {
 		return nil, "", fmt.Errorf("there is no certificate: %w", err)
 	}
 	sum := sha256.Sum256(data)
@@ -76,16 +74,14 @@ func Check(folder string) (c *Certificate, digest string, err error) {
 	case err != nil || c.Version < 1 || len(c.Files) == 0:
 		return nil, "", errors.New("the certificate is damaged")
 	}
-	if sums, err := readSmall(storage.Join(folder, SumsName)); storage.Failure(err) != nil {
-		return nil, "", err
-	} else if !bytes.Equal(sums, c.sums(digest)) {
+	if sums, _ := readSmall(filepath.Join(folder, SumsName)); !bytes.Equal(sums, c.sums(digest)) {
 		return nil, "", fmt.Errorf("%s is missing, or it or the certificate has changed", SumsName)
 	}
 	var problems []error
 	for _, name := range slices.Sorted(maps.Keys(c.Files)) {
 		if !isPlainName(name) {
 			return nil, "", fmt.Errorf("the certificate lists %q, which is no name of a file in its folder", name)
-		} else if found, err := digestOf(storage.Join(folder, name)); err != nil {
+		} else if found, err := digestOf(filepath.Join(folder, name)); err != nil {
 			problems = append(problems, err)
 		} else if found != c.Files[name] {
 			problems = append(problems, fmt.Errorf("%s is not the file that was delivered", name))
@@ -99,7 +95,7 @@ func Check(folder string) (c *Certificate, digest string, err error) {
 
 // strangers returns a problem for each file that the certificate does not list, in a folder within a delivery.
 func (c *Certificate) strangers(delivery, within string) []error {
-	entries, err := storage.List(storage.Join(delivery, within))
+	entries, err := storage.List(filepath.Join(delivery, within))
 	problems := []error{err}
 	for _, entry := range entries {
 		switch name := path.Join(within, entry.Name()); {

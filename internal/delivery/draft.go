@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -25,23 +24,18 @@ type Draft struct {
 	Path, Out string
 	// Lock keeps a second delivery out. A process that writes into the draft must inherit it.
 	Lock *os.File
-	// lease does that if Out is on a store.
-	lease *storage.Lock
 }
 
 // Begin takes over the draft of a delivery that was killed. out must be new, or an empty folder.
 func Begin(out string) (*Draft, error) {
-	if storage.OnStore(out) {
-		return beginUpload(storage.Join(out))
-	}
 	out, err := filepath.Abs(out)
 	if real, failed := filepath.EvalSymlinks(out); failed == nil {
 		out = real
 	}
 	if entries, unread := os.ReadDir(out); len(entries) > 0 || unread != nil && !errors.Is(unread, fs.ErrNotExist) {
-		return nil, errInUse(out)
+		return nil, fmt.Errorf("%s is in use, and nothing is overwritten; give a new folder", out)
 	}
-	d := &Draft{Path: draftOf(out), Out: out}
+	d := &Draft{Path: filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".partial"), Out: out}
 	if err = cmp.Or(err, os.MkdirAll(d.Path, 0o777)); err != nil {
 		return nil, err
 	}
@@ -64,14 +58,6 @@ func Begin(out string) (*Draft, error) {
 	return d, nil
 }
 
-func draftOf(out string) string {
-	return storage.Join(storage.Dir(out), "."+filepath.Base(out)+".partial")
-}
-
-func errInUse(out string) error {
-	return fmt.Errorf("%s is in use, and nothing is overwritten; give a new folder", out)
-}
-
 func (d *Draft) isInPlace() bool {
 	locked, _ := d.Lock.Stat()
 	there, _ := os.Stat(d.Path)
@@ -83,9 +69,7 @@ func (d *Draft) Close() {
 	if d.isInPlace() {
 		_ = os.RemoveAll(d.Path)
 	}
-	if d.Lock.Close(); d.lease != nil {
-		d.lease.Unlock()
-	}
+	d.Lock.Close()
 }
 
 // Add copies in a file of the user's, and lists it as ungraded. It may replace only another such file.
@@ -111,7 +95,7 @@ func (d *Draft) Add(c *Certificate, path string) error {
 	if !isUngraded {
 		c.Ungraded = append(c.Ungraded, name)
 	}
-	c.Files[name], err = digestOf(to.Name())
+	c.Files[name], err = digestOf(path)
 	return err
 }
 
@@ -121,7 +105,7 @@ func mayHoldWeights(name string) bool {
 
 // Publish certifies the draft and gives it its place. It returns the certificate's SHA-256.
 // isStillSound is asked once the files are on the disk, which may have taken long.
-func (d *Draft) Publish(ctx context.Context, c *Certificate, isStillSound func() error) (digest string, err error) {
+func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest string, err error) {
 	if err = syncAll(d.Path); err != nil {
 		return "", err
 	} else if err = isStillSound(); err != nil {
@@ -137,9 +121,6 @@ func (d *Draft) Publish(ctx context.Context, c *Certificate, isStillSound func()
 	}
 	if _, digest, err = Check(d.Path); err != nil {
 		return "", fmt.Errorf("what was written does not read back: %w", err)
-	}
-	if d.lease != nil {
-		return digest, d.upload(ctx, c, digest, isStillSound)
 	}
 	if err = unix.Rename(d.Path, d.Out); err != nil { // Unlike os.Rename, it replaces an empty folder.
 		return "", fmt.Errorf("cannot make %s: %w", d.Out, err)

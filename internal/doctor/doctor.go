@@ -200,27 +200,21 @@ func (c Config) checkSpool() []Finding {
 // checkFolder checks that the run's folder can be written. It leaves a marker file for this host and looks for
 // another machine's, which is the only way for one to tell shared storage from a local disk.
 func (c Config) checkFolder(machine []string) Finding {
-	traces := storage.Join(c.Folder, "doctor")
-	err := storage.MkdirAll(traces)
-	if !storage.OnStore(traces) {
-		err = errors.Join(err, tryWriting(traces))
-	}
+	traces := filepath.Join(c.Folder, "doctor")
+	err := errors.Join(storage.MkdirAll(traces), tryWriting(traces))
 	if err == nil {
 		err = storage.WriteWithin(traces, filepath.Base(c.Host), []byte(strings.Join(machine, " ")))
 	}
 	if err != nil {
 		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)
 	}
-	entries, err := storage.List(traces)
-	if storage.Failure(err) != nil {
-		return found("storage", Warning, "%s can be written, but not listed: %v", c.Folder, err)
-	}
+	entries, _ := storage.List(traces)
 	ownNames := ""
 	for _, each := range entries {
 		if each.Name() == c.Host || !each.Type().IsRegular() || strings.HasPrefix(each.Name(), ".") {
 			continue
 		}
-		marker, _ := storage.ReadFile(storage.Join(traces, each.Name())) // One that cannot be read shows nothing.
+		marker, _ := storage.ReadFile(filepath.Join(traces, each.Name())) // One that cannot be read shows nothing.
 		theirs := strings.Fields(string(marker))
 		if len(theirs) > 0 && !slices.ContainsFunc(theirs, func(id string) bool { return slices.Contains(machine, id) }) {
 			return found("storage", OK, "%s can be written, and is shared with other hosts, such as %s", c.Folder, each.Name())
@@ -243,9 +237,6 @@ func machineIDs() (ids []string) {
 
 // checkLocks warns of storage on which the library refuses to start a job's own service.
 func checkLocks(folder string, flock func(fd, how int) error) []Finding {
-	if storage.OnStore(folder) { // A job there always needs a shared service.
-		return nil
-	}
 	file, err := os.CreateTemp(folder, ".doctor-*")
 	if err != nil {
 		return nil // checkFolder says so.

@@ -43,9 +43,6 @@ const (
 
 // Exists reports whether the run in this folder has an embedded service, or may have one that cannot be read.
 func Exists(folder string) bool {
-	if storage.OnStore(folder) { // A ledger needs a file system.
-		return false
-	}
 	_, err := os.Stat(filepath.Join(dirOf(folder), "spools"))
 	return !storage.IsAbsent(err)
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,17 +47,17 @@ type entry struct {
 	WrittenNs int64           `json:"written_ns"`
 }
 
-func listingOf(folder string) string { return storage.Join(folder, "exports", "in-doubt") }
+func listingOf(folder string) string { return filepath.Join(folder, "exports", "in-doubt") }
 
 // Add lists the folder that holds a file among a run's exports.
 func Add(folder, file string, lineage json.RawMessage) error {
-	info, err := storage.Stat(file)
+	info, err := os.Stat(file)
 	if err != nil {
 		return err
 	}
-	e := entry{storage.Join(storage.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
+	e := entry{filepath.Join(filepath.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
 	data, err := json.Marshal(e)
-	listed := storage.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
+	listed := filepath.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
 	if err = cmp.Or(err, storage.MkdirAll(listingOf(folder))); err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func Settle(folder, only string, doubtOf func(*pb.Lineage) (string, error)) (all
 	}
 	var unanswered error
 	for _, name := range names {
-		export, failure := settle(folder, storage.Join(listing, name), func(l *pb.Lineage) (doubt string, _ error) {
+		export, failure := settle(folder, filepath.Join(listing, name), func(l *pb.Lineage) (doubt string, _ error) {
 			if l.Grade == pb.Grade_tainted {
 				return "they are tainted", nil
 			} else if unanswered == nil { // One wait for a silent service is enough.
@@ -112,10 +113,8 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 		if !strings.HasSuffix(e.Mark, MarkName) {
 			return nil, nil
 		}
-		path, isSame, err := e.find()
-		if err != nil {
-			return nil, err
-		} else if path == "" {
+		path, isSame := e.find()
+		if path == "" {
 			e.forget(listed)
 			return nil, nil
 		}
@@ -132,8 +131,6 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 		}
 		text := fmt.Sprintf("These weights, of step %d, may be wrong: %s.\nSee: replayaudit exports %s\n", lineage.Step, doubt, folder)
 		switch had, unread := storage.ReadFile(mark); {
-		case storage.Failure(unread) != nil:
-			err = unread
 		case doubt != "" && string(had) != text:
 			err = storage.WriteFile(mark, []byte(text))
 		case doubt == "" && isSame && !errors.Is(unread, fs.ErrNotExist):
@@ -158,51 +155,45 @@ func (e entry) path() string {
 
 func (e entry) markOf(path string) string {
 	if e.isFolder() {
-		return storage.Join(path, MarkName)
+		return filepath.Join(path, MarkName)
 	}
 	return path + "." + MarkName
 }
 
 // find returns where the export is: at its listed place, or else under another name beside that. Failing that, whatever
 // lies at its place may be it, touched. With nothing there it returns "".
-func (e entry) find() (path string, isSame bool, err error) {
-	if path = e.path(); e.File == "" {
-		return path, true, nil
-	} else if isSame, err = e.isAt(path); isSame || err != nil {
-		return path, isSame, err
+func (e entry) find() (path string, isSame bool) {
+	if path = e.path(); e.File == "" || e.isAt(path) {
+		return path, true
 	}
-	if !storage.OnStore(path) { // There a copy has another time.
-		beside, _ := storage.List(storage.Dir(path))
-		for _, each := range beside {
-			other := storage.Join(storage.Dir(path), each.Name())
-			if isSame, _ := e.isAt(other); isSame && each.Type()&fs.ModeSymlink == 0 {
-				return other, true, nil
-			}
+	beside, _ := storage.List(filepath.Dir(path))
+	for _, each := range beside {
+		if other := filepath.Join(filepath.Dir(path), each.Name()); each.Type()&fs.ModeSymlink == 0 && e.isAt(other) {
+			return other, true
 		}
 	}
 	if isMissing(path) {
-		return "", false, nil
+		return "", false
 	}
-	return path, false, nil
+	return path, false
 }
 
-// isAt returns only a store's failure as an error.
-func (e entry) isAt(path string) (bool, error) {
+func (e entry) isAt(path string) bool {
 	if e.isFolder() {
-		path = storage.Join(path, e.File)
+		path = filepath.Join(path, e.File)
 	}
-	info, err := storage.Stat(path)
-	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs, storage.Failure(err)
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs
 }
 
 // forget drops the entry and the mark of an export that was deleted. Storage that this machine lacks has no such folder.
 func (e entry) forget(listed string) {
-	if info, err := storage.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(storage.Dir(e.path())) {
+	if info, err := os.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(filepath.Dir(e.path())) {
 		_, _ = storage.Remove(e.Mark), storage.Remove(listed)
 	}
 }
 
 func isMissing(path string) bool {
-	_, err := storage.Stat(path)
+	_, err := os.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -30,20 +32,18 @@ var ErrDamaged = errors.New("is damaged; the job writes it again when it starts"
 const DefaultFolder = "replayaudit"
 
 // AuditFolder returns the audit's own folder, if folder is a framework's output folder that holds one, readable or not.
-// Otherwise it returns folder. Only a store's failure is an error.
-func AuditFolder(folder string) (string, error) {
-	inside := storage.Join(folder, DefaultFolder)
-	_, err := storage.Stat(storage.Join(inside, LabelFile))
-	if failure := storage.Failure(err); failure != nil {
-		return "", failure
-	} else if err == nil || !errors.Is(err, fs.ErrNotExist) && isFolder(inside) {
-		return inside + "/", nil
+// Otherwise it returns folder.
+func AuditFolder(folder string) string {
+	inside := filepath.Join(folder, DefaultFolder)
+	_, err := os.Stat(filepath.Join(inside, LabelFile))
+	if err == nil || !errors.Is(err, fs.ErrNotExist) && isFolder(inside) {
+		return inside + "/"
 	}
-	return folder, nil
+	return folder
 }
 
 func isFolder(path string) bool {
-	info, err := storage.Stat(path)
+	info, err := os.Stat(path)
 	return err == nil && info.IsDir()
 }
 
@@ -55,7 +55,7 @@ type Label struct {
 
 // ReadLabel reads the label in a run's folder.
 func ReadLabel(folder string) (Label, error) {
-	name := storage.Join(folder, LabelFile)
+	name := filepath.Join(folder, LabelFile)
 	data, err := storage.ReadRange(name, 0, 8*maxFolderBytes)
 	if err != nil && !errors.Is(err, storage.ErrNoFile) {
 		return Label{}, err
@@ -69,7 +69,7 @@ func ReadLabel(folder string) (Label, error) {
 
 // readTraining returns the newest attempt that began to train in a folder, and when; or 0.
 func readTraining(folder string) (attempt uint32, since time.Time, err error) {
-	name := storage.Join(folder, TrainingFile)
+	name := filepath.Join(folder, TrainingFile)
 	var text []byte
 	file, info, err := storage.Open(name)
 	if err == nil {
@@ -96,24 +96,21 @@ type FolderState struct {
 	// Attempt is the newest that began to train there, if any, and Since is when.
 	Attempt uint32
 	Since   time.Time
-	// Unread says why those two are not known. After a store's failure, Run may not be either.
+	// Unread says why those two are not known.
 	Unread error
 }
 
 // Look returns the state of a run's folder, as seen from this machine.
 func Look(folder string) FolderState {
-	if !storage.IsAbs(folder) {
+	if !filepath.IsAbs(folder) {
 		return FolderState{}
 	}
 	label, err := ReadLabel(folder)
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err = storage.Stat(folder); errors.Is(err, fs.ErrNotExist) {
-			_, err = storage.Stat(storage.Dir(folder))
-			return FolderState{Missing: err == nil, Unread: storage.Failure(err)}
+		if _, err = os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+			_, err = os.Stat(filepath.Dir(folder))
+			return FolderState{Missing: err == nil}
 		}
-	}
-	if failure := storage.Failure(err); failure != nil {
-		return FolderState{Unread: failure}
 	}
 	attempt, since, unread := readTraining(folder)
 	return FolderState{Run: label.Run, Attempt: attempt, Since: since, Unread: unread}
@@ -136,7 +133,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 		seen := look(n.Folder)
 		owner := n
 		if i := slices.IndexFunc(namesakes, func(other *api.Namesake) bool { return other.Run == seen.Run }); i >= 0 {
-			seenIn[storage.Dir(n.Folder)] = true
+			seenIn[filepath.Dir(n.Folder)] = true
 			// A job that is upgraded keeps its folder, and its old checkpoints count until it has new ones.
 			if HasID(n.Run) || namesakes[i].Confirmed {
 				owner = namesakes[i]
@@ -154,7 +151,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 	// A missing folder may just be on storage that is not mounted here. It counts as deleted only if a
 	// namesake's folder is visible in the same parent.
 	for _, n := range missing {
-		if seenIn[storage.Dir(n.Folder)] {
+		if seenIn[filepath.Dir(n.Folder)] {
 			replaced = append(replaced, n)
 		} else {
 			meant = append(meant, n)

@@ -13,11 +13,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -62,7 +62,7 @@ func Run(name string, m *pb.Membership) string {
 
 // CheckMember returns nil if m proves membership of the run with the given full name.
 func CheckMember(run string, m *pb.Membership) error {
-	if folder := m.GetFolder(); !storage.IsAbs(folder) || len(folder) > maxFolderBytes || strings.Contains(folder, "\x00") {
+	if folder := m.GetFolder(); !filepath.IsAbs(folder) || len(folder) > maxFolderBytes || strings.Contains(folder, "\x00") {
 		return errors.New("it gave no proof of membership")
 	}
 	if Run(Name(run), m) != run {

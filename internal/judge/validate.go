@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,7 +12,6 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // Limits on one record. They keep every entry well below what etcd takes in one request.
@@ -188,8 +188,8 @@ func validateBudget(b *pb.Budget) error {
 }
 
 func validateCheckpoint(c *pb.Checkpoint) error {
-	if !storage.IsAbs(c.Path) || len(c.Path) > maxTextBytes {
-		return fmt.Errorf("a checkpoint's path must be absolute or an s3:// URL, and at most %d bytes, not %.140q", maxTextBytes, c.Path)
+	if !filepath.IsAbs(c.Path) || len(c.Path) > maxTextBytes {
+		return fmt.Errorf("a checkpoint's path must be absolute, and at most %d bytes, not %.140q", maxTextBytes, c.Path)
 	}
 	for _, f := range c.Files {
 		if name := f.GetName(); name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {

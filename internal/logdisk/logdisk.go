@@ -52,8 +52,7 @@ type Config struct {
 	Idle time.Duration
 }
 
-// A store is asked less often whether the note is still there, since every host asks.
-const watchPeriod, watchPeriodOnStore = time.Second, 30 * time.Second
+const watchPeriod = time.Second
 
 var validPath = regexp.MustCompile(`^/rank-\d+/(\d+-[0-9a-f]+-\d+\.log)?$`)
 
@@ -91,11 +90,7 @@ func Serve(ctx context.Context, c Config) error {
 		return err
 	}
 	defer storage.Remove(note)
-	period := watchPeriod
-	if storage.OnStore(note) {
-		period = watchPeriodOnStore
-	}
-	for askedAt, watchedAt := time.Now(), time.Now(); time.Since(askedAt) < c.Idle; {
+	for askedAt := time.Now(); time.Since(askedAt) < c.Idle; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -106,11 +101,8 @@ func Serve(ctx context.Context, c Config) error {
 		if _, err := os.Stat(c.Folder); errors.Is(err, fs.ErrNotExist) {
 			break
 		}
-		if time.Since(watchedAt) >= period {
-			if _, err := storage.Stat(note); errors.Is(err, fs.ErrNotExist) {
-				break
-			}
-			watchedAt = time.Now()
+		if _, err := os.Stat(note); errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 		if files.wasAsked.Swap(false) {
 			askedAt = time.Now()
@@ -121,13 +113,13 @@ func Serve(ctx context.Context, c Config) error {
 
 // leaveNote gives each note a new name, since a replayer's view of the files shows no file that is replaced.
 func (c Config) leaveNote(address string, certificate []byte) (string, error) {
-	host := storage.Join(c.Notes, filepath.Base(c.Folder))
+	host := filepath.Join(c.Notes, filepath.Base(c.Folder))
 	earlier, _ := storage.List(host)
 	for _, each := range earlier {
-		_ = storage.Remove(storage.Join(host, each.Name()))
+		_ = storage.Remove(filepath.Join(host, each.Name()))
 	}
 	data, err := json.Marshal(map[string]any{"address": address, "certificate": certificate})
-	note := storage.Join(host, rand.Text()+".json")
+	note := filepath.Join(host, rand.Text()+".json")
 	return note, cmp.Or(err, storage.WriteFile(note, data))
 }
 

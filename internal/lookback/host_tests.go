@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -85,18 +86,16 @@ func chipsOfAHost(folder string, drawn *api.ChipInDoubt, host string) int {
 	return cmp.Or(counts[host], fewest)
 }
 
-// LastHostTest returns the newest outcome that any of some runs' folders has for a host, or nil. After a store's
-// failure there may be a newer one.
-func LastHostTest(folders []string, host string) (last *HostTest, failure error) {
+// LastHostTest returns the newest outcome that any of some runs' folders has for a host, or nil.
+func LastHostTest(folders []string, host string) (last *HostTest) {
 	for _, folder := range folders {
 		test := &HostTest{}
-		data, err := storage.ReadFile(hostTestPath(folder, host))
-		failure = storage.Failure(failure, err)
+		data, _ := storage.ReadFile(hostTestPath(folder, host))
 		if json.Unmarshal(data, test) == nil && (last == nil || test.Time.After(last.Time)) {
 			last = test
 		}
 	}
-	return last, failure
+	return last
 }
 
 func (t *HostTest) String() string {
@@ -105,7 +104,7 @@ func (t *HostTest) String() string {
 }
 
 func hostTestPath(folder, host string) string {
-	return storage.Join(folder, "host-tests", fmt.Sprintf("%x.json", sha256.Sum256([]byte(host))))
+	return filepath.Join(folder, "host-tests", fmt.Sprintf("%x.json", sha256.Sum256([]byte(host))))
 }
 
 func describeTeam(r *pb.ReplayResult) string {

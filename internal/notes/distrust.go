@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -16,7 +17,7 @@ const maxDistrustBytes = 2 << 20
 
 // distrustPath is the one note that a service writes: a run's own, once it has a dispute or a halt.
 // Such a service is only ever on a file system.
-func distrustPath(folder string) string { return storage.Join(folder, "service", "distrust.json") }
+func distrustPath(folder string) string { return filepath.Join(folder, "service", "distrust.json") }
 
 // WriteDistrust replaces that note, if it has changed.
 func WriteDistrust(folder string, all []*judge.Distrust) error {

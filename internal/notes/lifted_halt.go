@@ -2,7 +2,6 @@ package notes
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -19,5 +18,6 @@ func WriteLiftedHalt(folder, run, halt string, attempt uint32, held *api.Held) e
 		return cmp.Or(err, fmt.Errorf("%q is not that folder on this machine", folder))
 	}
 	marks := NamesOfMarks(attempt, held.Count, strings.Join(held.Ids[max(0, len(held.Ids)-1):], ""), held.History)
-	return errors.Join(storage.Failure(WriteMarks(folder, attempt, marks)), storage.WriteWithin(folder, "lifted-halt", []byte(halt)))
+	_ = WriteMarks(folder, attempt, marks)
+	return storage.WriteWithin(folder, "lifted-halt", []byte(halt))
 }

@@ -25,13 +25,7 @@ func readWith(t *testing.T, l *pb.Lineage, count int, name string) *Folder {
 	for i := range count {
 		must(t, os.Link(filepath.Join(folder, "file"), filepath.Join(folder, fmt.Sprintf(name, i))))
 	}
-	return read(t, folder)
-}
-
-func read(t *testing.T, folder string) *Folder {
-	f, err := Read(folder, "6b")
-	must(t, err)
-	return f
+	return Read(folder, "6b")
 }
 
 func TestAFolderTakesLittleMemoryWhateverAHostPutsInIt(t *testing.T) {

@@ -21,7 +21,7 @@ func TestAFolderWithAChangedNoteOfAnOriginCannotBeFollowed(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("k"), 0o600))
 	for _, data := range [][]byte{sound, bytes.ReplaceAll(sound, []byte("sound"), []byte("wrong"))} {
 		must(t, os.WriteFile(path, data, 0o600))
-		if (read(t, folder) != nil) != bytes.Equal(data, sound) {
+		if (Read(folder, "6b") != nil) != bytes.Equal(data, sound) {
 			t.Errorf("it is misjudged with the note %q", data)
 		}
 	}
@@ -36,7 +36,7 @@ func TestALaterAttemptHidesNoMissOfItsTraining(t *testing.T) {
 		}
 	}
 	lacks := func(ancestors ...*pb.Point) bool {
-		return read(t, folder).Loss(&api.Held{}, &pb.Lineage{Attempt: 3, Step: 80, Ancestors: ancestors}) != nil
+		return Read(folder, "6b").Loss(&api.Held{}, &pb.Lineage{Attempt: 3, Step: 80, Ancestors: ancestors}) != nil
 	}
 	note("key", "k")
 	note("launches/newest", "3 1")

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -30,33 +32,24 @@ func (r *reader) path(names []string) string {
 		if !r.opened[path] {
 			storage.Refresh(path)
 		}
-		r.opened[path], path = true, storage.Join(path, name)
+		r.opened[path], path = true, filepath.Join(path, name)
 	}
 	return path
 }
 
 func (r *reader) found(err error) bool {
 	if !storage.IsAbsent(err) {
-		r.err = cmp.Or(storage.Failure(r.err, err), r.err, err)
+		r.err = cmp.Or(r.err, err)
 	}
 	return err == nil
 }
 
-// hasGivenUp spares the wait for each further request, once a store has failed.
-func (r *reader) hasGivenUp() bool { return storage.Failure(r.err) != nil }
-
 func (r *reader) exists(path ...string) bool {
-	if r.hasGivenUp() {
-		return false
-	}
-	_, err := storage.Stat(r.path(path))
+	_, err := os.Stat(r.path(path))
 	return r.found(err)
 }
 
 func (r *reader) read(path ...string) []byte {
-	if r.hasGivenUp() {
-		return nil
-	}
 	data, err := storage.ReadRange(r.path(path), 0, maxFileBytes)
 	r.found(err)
 	return data
@@ -75,9 +68,6 @@ func (r *reader) list(path ...string) (names []string) {
 
 // visit calls more with each name in a folder, until that returns false.
 func (r *reader) visit(path []string, more func(name string) bool) {
-	if r.hasGivenUp() {
-		return
-	}
 	err := storage.Visit(r.path(path), func(entry fs.DirEntry) bool { return more(entry.Name()) })
 	if errors.Is(err, syscall.ENOTDIR) && r.exists(path...) { // A file is in its place, so no note could be written.
 		r.err = cmp.Or(r.err, err)

@@ -21,7 +21,6 @@ import (
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/storage"
-	"github.com/replayaudit/replayaudit/internal/storage/storagetest"
 )
 
 // sample is one of tests/folders, which the library reads too.
@@ -63,7 +62,7 @@ func (s sample) layOut(t *testing.T, folder string) {
 		if digits, isHex := strings.CutPrefix(text, "hex:"); isHex {
 			data, _ = hex.DecodeString(digits)
 		}
-		fixture.Must(t, storage.WriteFile(storage.Join(folder, name), data))
+		fixture.Must(t, storage.WriteFile(filepath.Join(folder, name), data))
 	}
 }
 
@@ -98,59 +97,41 @@ func (s sample) checkStates(t *testing.T, f *notes.Folder) {
 
 func TestGoFindsInASampleFolderWhatTheSpecificationSays(t *testing.T) {
 	forEachSample(t, func(t *testing.T, s sample) {
-		storagetest.OnBoth(t, func(t *testing.T, folder string) {
-			s.layOut(t, folder)
-			want := s.Found
-			token, _ := hex.DecodeString(want.Token)
-			fixture.Must(t, identity.CheckMember(want.Run, &pb.Membership{Folder: want.Folder, Token: token}))
-			if label, err := identity.ReadLabel(folder); err != nil || label != (identity.Label{Run: want.Run, Folder: want.Folder}) {
-				t.Error(label, err)
+		folder := t.TempDir()
+		s.layOut(t, folder)
+		want := s.Found
+		token, _ := hex.DecodeString(want.Token)
+		fixture.Must(t, identity.CheckMember(want.Run, &pb.Membership{Folder: want.Folder, Token: token}))
+		if label, err := identity.ReadLabel(folder); err != nil || label != (identity.Label{Run: want.Run, Folder: want.Folder}) {
+			t.Error(label, err)
+		}
+		for _, run := range append(slices.Clone(want.HasBeen), want.Name+"@"+strings.Repeat("0", 24)) {
+			if was, err := notes.HasBeen(folder, run); err != nil || was != slices.Contains(want.HasBeen, run) {
+				t.Error(run, was, err)
 			}
-			for _, run := range append(slices.Clone(want.HasBeen), want.Name+"@"+strings.Repeat("0", 24)) {
-				if was, err := notes.HasBeen(folder, run); err != nil || was != slices.Contains(want.HasBeen, run) {
-					t.Error(run, was, err)
-				}
+		}
+		if attempt, began, err := notes.ReadNewestLaunch(folder); err != nil || attempt != want.NewestAttempt || began != want.TrainingBegan {
+			t.Error(attempt, began, err)
+		}
+		if vetted := notes.Vetted(folder, want.Run); vetted != want.Vetted || !maps.Equal(notes.Refused(folder), want.Refused) {
+			t.Error(vetted, notes.Refused(folder))
+		}
+		noted, err := client.NotedDoubts(folder, want.Run)
+		fixture.Must(t, err)
+		var own []judge.Note
+		for _, n := range noted {
+			own = append(own, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn, Chip: n.Chip})
+		}
+		for _, state := range want.States {
+			_, isRefuted := s.Files[fmt.Sprintf("refuted/%d-%d", state.Lineage.Attempt, state.Lineage.Step)] // Its own ledger has that.
+			if doubted := judge.New(want.Run, nil).NotesReach(own, state.Lineage); (doubted || isRefuted) != state.Doubted {
+				t.Errorf("for its own service, %v is doubted: %v", state.Lineage, doubted)
 			}
-			if attempt, began, err := notes.ReadNewestLaunch(folder); err != nil || attempt != want.NewestAttempt || began != want.TrainingBegan {
-				t.Error(attempt, began, err)
-			}
-			if vetted, err := notes.Vetted(folder, want.Run); err != nil || vetted != want.Vetted || !maps.Equal(notes.Refused(folder), want.Refused) {
-				t.Error(vetted, err, notes.Refused(folder))
-			}
-			noted, err := client.NotedDoubts(folder, want.Run)
-			fixture.Must(t, err)
-			var own []judge.Note
-			for _, n := range noted {
-				own = append(own, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn, Chip: n.Chip})
-			}
-			for _, state := range want.States {
-				_, isRefuted := s.Files[fmt.Sprintf("refuted/%d-%d", state.Lineage.Attempt, state.Lineage.Step)] // Its own ledger has that.
-				if doubted := judge.New(want.Run, nil).NotesReach(own, state.Lineage); (doubted || isRefuted) != state.Doubted {
-					t.Errorf("for its own service, %v is doubted: %v", state.Lineage, doubted)
-				}
-			}
-			f, err := notes.Read(folder, want.Key)
-			if err != nil || f == nil {
-				t.Fatal(f, err)
-			}
-			s.checkStates(t, f)
-		})
-	})
-}
-
-func TestAfterAFailedRequestAFolderReadsTheSameOrNotAtAll(t *testing.T) {
-	forEachSample(t, func(t *testing.T, s sample) {
-		b := storagetest.New(t)
-		s.layOut(t, b.URL+"/run")
-		b.RefuseEachInTurn(t, func(refused func() string) {
-			if f, err := notes.Read(b.URL+"/run", s.Found.Key); f != nil && err == nil {
-				s.checkStates(t, f)
-			} else if storage.Failure(err) == nil || refused() == "" {
-				t.Error(err)
-			}
-			if t.Failed() {
-				t.Fatal("that was with this refused:", refused())
-			}
-		})
+		}
+		f := notes.Read(folder, want.Key)
+		if f == nil {
+			t.Fatal("the folder is not read")
+		}
+		s.checkStates(t, f)
 	})
 }

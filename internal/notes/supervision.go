@@ -1,6 +1,7 @@
 package notes
 
 import (
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -23,17 +24,16 @@ func WriteSupervision(folder string, s *api.Supervision) error {
 	if err != nil {
 		return err
 	}
-	return storage.Replace(storage.Join(folder, supervisionFile), storage.Join(folder, supervisionFile+".draft"), data)
+	return storage.Replace(filepath.Join(folder, supervisionFile), filepath.Join(folder, supervisionFile+".draft"), data)
 }
 
 // ReadSupervision returns nil if there is no note that can be read. One that has gone stale says that it has ended.
-// Only a store's failure is an error.
-func ReadSupervision(folder string) (*api.Supervision, error) {
-	data, err := storage.ReadRange((&reader{folder: folder}).path([]string{supervisionFile}), 0, maxSupervisionBytes)
+func ReadSupervision(folder string) *api.Supervision {
+	data, _ := storage.ReadRange((&reader{folder: folder}).path([]string{supervisionFile}), 0, maxSupervisionBytes)
 	s := &api.Supervision{}
 	if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, s) != nil {
-		return nil, storage.Failure(err)
+		return nil
 	}
 	s.Ended = s.Ended || time.Since(s.Time.AsTime()) > 6*SupervisionPeriod
-	return s, nil
+	return s
 }

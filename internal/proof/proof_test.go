@@ -22,7 +22,7 @@ func begin(t *testing.T, r *Run, step uint32, files ...string) *Folder {
 	f, err := r.Begin(t.Context(), 1, step)
 	fixture.Must(t, err)
 	for _, file := range files {
-		fixture.Must(t, storage.WriteFile(storage.Join(f.Path, file), nil))
+		fixture.Must(t, storage.WriteFile(filepath.Join(f.Path, file), nil))
 	}
 	return f
 }
@@ -160,7 +160,7 @@ func TestWhatTheProofOfAKilledCommandRefutedCountsUntilItIsProved(t *testing.T) 
 	killed := begin(t, r, 6, taken, reported)
 	fixture.Must(t, os.WriteFile(filepath.Join(killed.Path, refuted), []byte("1-2\n1-4\n"), 0o666))
 	doubted := func(step uint32) bool {
-		_, found, _ := notesIn(t, r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
+		_, found, _ := folders.Read(r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
 		return found
 	}
 	if !doubted(2) || !doubted(4) {
@@ -196,7 +196,7 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 		fixture.Must(t, r.Prune(1))
 		expectFolders(t, r, name{2, 9, 1})
 		for _, step := range []uint32{2, 4, 6} {
-			unproved, _, _ := notesIn(t, r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
+			unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
 			if unproved == slices.Contains(c.proved, step) {
 				t.Errorf("%v: step %d is unproved: %v", c, step, unproved)
 			}
@@ -216,7 +216,7 @@ func TestACopyThatIsDeletedByHandProvesToOtherRunsWhatItDidBefore(t *testing.T) 
 	f.End()
 	fixture.Must(t, os.RemoveAll(f.Path))
 	for step, wanted := range map[uint32]bool{2: false, 4: false, 6: true} {
-		if unproved, _, _ := notesIn(t, r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
+		if unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
 			t.Errorf("step %d is unproved: %v", step, unproved)
 		}
 	}
@@ -262,12 +262,4 @@ func TestALoopsRestartIsProvedFirstEvenIfItsCheckpointWasPruned(t *testing.T) {
 			t.Errorf("with %s pruned, step %d comes first", path, got.Step)
 		}
 	}
-}
-
-func notesIn(t *testing.T, folder, key string) *folders.Folder {
-	f, err := folders.Read(folder, key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return f
 }

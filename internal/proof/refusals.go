@@ -3,6 +3,7 @@ package proof
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/storage"
@@ -20,7 +21,7 @@ const (
 )
 
 func refusalOf(folder string, attempt, step uint32) string {
-	return storage.Join(folder, refusals, fmt.Sprintf("%d-%d", attempt, step))
+	return filepath.Join(folder, refusals, fmt.Sprintf("%d-%d", attempt, step))
 }
 
 // NoteRefusal keeps the job's reason, if it has left one. If that fails, the proof is only advised again.

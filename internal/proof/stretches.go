@@ -2,10 +2,10 @@ package proof
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // stretch, in a proof's folder, has a Stretch.
@@ -29,7 +29,7 @@ func (f *Folder) Stretch() (s Stretch, asked bool) {
 	}
 	isThere := func(c *api.CheckpointStatus) bool { return c.Attempt == attempt && c.Step == step }
 	// A loop's checkpoint needs only its step logs, so it may have been pruned or be too old to be listed.
-	s.End = &api.CheckpointStatus{Attempt: attempt, Step: step, Path: storage.Join(f.run.Folder, fmt.Sprintf("attempt-%d-step-%d", attempt, step))}
+	s.End = &api.CheckpointStatus{Attempt: attempt, Step: step, Path: filepath.Join(f.run.Folder, fmt.Sprintf("attempt-%d-step-%d", attempt, step))}
 	for _, c := range f.run.Checkpoints {
 		if isThere(c) && nameOf(c) == (name{}) {
 			if s.End = c; f.run.isOnDisk(c) {

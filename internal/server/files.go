@@ -32,7 +32,7 @@ const (
 // files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
 // otherwise relies on the findings in the ledger.
 type files struct {
-	reach
+	storage Storage // nil if this node reads none
 	// folderOf returns a checkpoint's path and files.
 	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
@@ -52,7 +52,7 @@ type monitored struct {
 }
 
 func (f *files) init(s *server, r *run) {
-	f.reach, f.problems, f.monitors = s.folders.reach, map[string]string{}, map[string]*monitored{}
+	f.storage, f.problems, f.monitors = s.folders.storage, map[string]string{}, map[string]*monitored{}
 	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
 	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
@@ -105,11 +105,11 @@ func (f *files) monitorOf(c judge.Checkpoint) *monitored {
 
 // checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
 func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
-	if !f.mayRead(ctx, c.Path) {
+	if f.storage == nil {
 		return checkpoint.ErrUnseen
 	}
 	m := f.monitorOf(c)
-	if problem, isRecent := m.get(ctx, func() error { return f.storage.Files(m.monitor) }); !hasFailed(ctx, problem) && isRecent {
+	if problem, isRecent := m.get(ctx, func() error { return f.storage.Files(m.monitor) }); isRecent {
 		return problem
 	}
 	return checkpoint.ErrUnfinished

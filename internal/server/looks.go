@@ -39,8 +39,6 @@ type view struct {
 	// gaveUp says that it has waited in vain. awaits and lacks say that it misses a look: one that may soon end, or one that hangs.
 	gaveUp, awaits, lacks atomic.Bool
 	waitedNs              atomic.Int64
-	// unread is the first reason why a store was not read.
-	unread atomic.Pointer[string]
 }
 
 type viewKey struct{}
@@ -66,10 +64,7 @@ func (v *view) ofAnotherRun() *view { return &view{began: v.began, patience: v.p
 func (v *view) restsOn(other *view) {
 	v.awaits.CompareAndSwap(false, other.awaits.Load())
 	v.lacks.CompareAndSwap(false, other.lacks.Load())
-	v.unread.CompareAndSwap(nil, other.unread.Load())
 }
-
-func (v *view) explain(reason string) { v.unread.CompareAndSwap(nil, &reason) }
 
 func (v *view) isIncomplete() bool { return v.awaits.Load() || v.lacks.Load() }
 

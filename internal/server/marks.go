@@ -94,10 +94,10 @@ func (r *run) newestMark() string {
 
 // heedMarks takes back a status's offers if this node sees that the ledger may have lost a mark.
 func (s *server) heedMarks(ctx context.Context, r *run, status *api.RunStatus) {
-	_ = notes.HeedLosses(status, func(c *api.CheckpointStatus) (string, error) { // The view takes note of a failure.
+	notes.HeedLosses(status, func(c *api.CheckpointStatus) string {
 		if c.GetStep() == 0 {
-			return "", nil
+			return ""
 		}
-		return s.folders.loss(ctx, status.Folder, status.FullName, c.Attempt, func() *api.Held { return s.heldOf(r) }), nil
+		return s.folders.loss(ctx, status.Folder, status.FullName, c.Attempt, func() *api.Held { return s.heldOf(r) })
 	})
 }

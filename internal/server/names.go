@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // checkAsked validates the name of a run in a query: NAME, NAME@ID, or NAME@ for a run that has no ID.
@@ -112,7 +112,7 @@ func (r *run) describe() *api.Namesake {
 	n.Confirmed = r.judge.Confirmed()
 	if n.Folder == "" { // It has no ID, but its checkpoints show where it is.
 		for c := range r.judge.Checkpoints() {
-			n.Folder = storage.Dir(c.Path)
+			n.Folder = filepath.Dir(c.Path)
 			break
 		}
 	}

@@ -32,10 +32,8 @@ type Config struct {
 	// NoFileChecks stops the node from reading checkpoints, because they are too large or because their paths
 	// mean something else on its machine. It then relies on what agents report.
 	NoFileChecks bool
-	// Storage is where it reads them otherwise. Nil means Direct.
+	// Storage is where it reads them otherwise. Nil means the file system.
 	Storage Storage
-	// Buckets are the only ones of a store that it reads.
-	Buckets []string
 	// Credential turns on TLS and roles. It may be nil.
 	Credential *credential.Credential
 	// Listen is the address as the operator gave it. Without TLS, it is one of the few names that the node answers to.
@@ -86,7 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}, namesakes: map[string][]*run{}}
 	if !s.NoFileChecks {
-		s.folders.reach = reach{cmp.Or[Storage](s.Storage, Direct{}), s.Buckets}
+		s.folders.storage = cmp.Or[Storage](s.Storage, FileSystem{})
 	}
 	s.admission = newAdmission(runtime.GOMAXPROCS(0))
 	s.followed.Store(&followed{replaced: make(chan struct{})})

@@ -15,14 +15,14 @@ import (
 
 // mount is storage whose checkpoints hang while it is locked.
 type mount struct {
-	server.Direct
+	server.FileSystem
 	sync.RWMutex
 }
 
 func (m *mount) Files(monitor *checkpoint.Monitor) error {
 	m.RLock()
 	defer m.RUnlock()
-	return m.Direct.Files(monitor)
+	return m.FileSystem.Files(monitor)
 }
 
 func TestWhileANodesStorageHangsAnswersAreStaleAndAJobStillResumes(t *testing.T) {

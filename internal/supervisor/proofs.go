@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // A job that has nowhere to resume from leaves its hosts idle. So they repeat its steps as a verifier, without the
@@ -76,8 +76,8 @@ func (c Config) mayProve(now standing) bool {
 	} else if c.Verify != nil {
 		return true
 	}
-	_, err := storage.Stat(storage.Join(c.folderOf(now.run), "trails")) // Only a PyTorch job has them, and a proof needs them.
-	return (err == nil || storage.Failure(err) != nil) && d != nil && !c.isTooFar(now, 0)
+	_, err := os.Stat(filepath.Join(c.folderOf(now.run), "trails")) // Only a PyTorch job has them, and a proof needs them.
+	return err == nil && d != nil && !c.isTooFar(now, 0)
 }
 
 // isUnprovable passes a loop's checkpoint even if it was pruned, since its proof needs only the trails.
@@ -85,8 +85,8 @@ func isUnprovable(c *api.CheckpointStatus) bool {
 	if c.Step == 0 || c.Disputed || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
 		return true
 	}
-	_, err := storage.Stat(c.Path)
-	return err != nil && storage.Failure(err) == nil && filepath.Base(c.Path) != fmt.Sprintf("attempt-%d-step-%d", c.Attempt, c.Step)
+	_, err := os.Stat(c.Path)
+	return err != nil && filepath.Base(c.Path) != fmt.Sprintf("attempt-%d-step-%d", c.Attempt, c.Step)
 }
 
 // chooseToProve takes the newest checkpoint that is not withdrawn, or an older one whose proof would clear that. A proof that differs withdraws all from that step on,

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/replayaudit/replayaudit/internal/identity"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -24,17 +23,13 @@ const (
 // missingStorage returns an error if the service has checkpoints of a run in a folder that shows none here, and that
 // is not known to have been deleted.
 func (c Config) missingStorage(ctx context.Context, folder string) error {
-	if folder == "" || c.beginsAnew {
+	if folder == "" || c.beginsAnew || identity.Look(identity.AuditFolder(folder)).Run != "" {
 		return nil
-	}
-	own, err := identity.AuditFolder(folder)
-	if seen := identity.Look(own); seen.Run != "" || storage.Failure(err, seen.Unread) != nil {
-		return storage.Failure(err, seen.Unread)
 	}
 	var graded []time.Time
 	runs, err := c.namesakes(ctx)
 	for _, r := range runs {
-		isHere := sameFolder(r.Folder, folder) || filepath.Base(r.Folder) == identity.DefaultFolder && sameFolder(storage.Dir(r.Folder), folder)
+		isHere := sameFolder(r.Folder, folder) || filepath.Base(r.Folder) == identity.DefaultFolder && sameFolder(filepath.Dir(r.Folder), folder)
 		if !isHere {
 			continue
 		}
@@ -51,16 +46,13 @@ func (c Config) missingStorage(ctx context.Context, folder string) error {
 	if slices.SortFunc(graded, time.Time.Compare); len(graded) == 0 || wasDeleted(folder, graded[0], graded[len(graded)-1]) {
 		return err
 	}
-	return fmt.Errorf("the service has checkpoints of %s in %s, but this machine sees no run there. Mount its storage, or check AWS_ENDPOINT_URL. "+
+	return fmt.Errorf("the service has checkpoints of %s in %s, but this machine sees no run there. Mount its storage. "+
 		"To begin anew, set REPLAYAUDIT_RESUME=%s", c.Run, folder, fromScratch)
 }
 
 // wasDeleted reports whether a folder that was in use between two times has left the parent that is here now. That parent
 // may instead be a mount point without its storage, which never held it.
 func wasDeleted(folder string, from, until time.Time) bool {
-	if storage.OnStore(folder) { // It keeps no trace of that, and another store may have a bucket of the same name.
-		return false
-	}
 	parent := filepath.Dir(folder)
 	info, err := os.Stat(parent)
 	if err != nil || !identity.Look(folder).Missing {

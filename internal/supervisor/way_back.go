@@ -60,8 +60,7 @@ func (c Config) hasWayBack(now standing, s start) bool {
 // mayBeginAgain reports whether a start at step 0 would repeat the run's steps, and end their doubt.
 func (c Config) mayBeginAgain(now standing, s start) bool {
 	folder := c.folderOf(now.run)
-	origins, unread := notes.Origins(folder)
-	beganLater := unread != nil || slices.ContainsFunc(origins, func(o *pb.Origin) bool { return o.At.GetStep() > 0 })
+	beganLater := slices.ContainsFunc(notes.Origins(folder), func(o *pb.Origin) bool { return o.At.GetStep() > 0 })
 	if now.doubt.Newest.Step > c.MostRedone || now.doubt.BeyondProof || now.run.Halted != "" || beganLater && c.Begin == "" || identity.Look(folder).Run == "" {
 		return false
 	}

@@ -3,7 +3,6 @@
 package typed
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -12,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
-
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // url also matches one that has lost a slash to path cleaning. python/replayaudit/paths.py has the same rule.
@@ -22,39 +19,7 @@ var url = regexp.MustCompile(`://|^[A-Za-z][A-Za-z0-9+.:_-]*:/`)
 // NotURL returns an error if value is a URL. As a path, s3://bucket/run would be a local folder named "s3:".
 func NotURL(value string) error {
 	if url.MatchString(value) {
-		return fmt.Errorf("%q is a URL, but this must be a path on a file system; mount that store, or copy the files", value)
-	}
-	return nil
-}
-
-// Place returns a path as it is, or an S3 URL in its one spelling.
-func Place(value string) (string, error) {
-	if err := NoStrays(value); err != nil {
-		return "", err
-	}
-	place, err := storage.Canonical(value)
-	if err == nil && !storage.OnStore(place) && url.MatchString(value) {
-		err = fmt.Errorf("%q is a URL, but replayaudit needs a path on a file system or s3://BUCKET/PATH; a server's address goes in AWS_ENDPOINT_URL", value)
-	}
-	return place, err
-}
-
-// Buckets is a flag that takes a list of buckets, each as its name or its URL. It may be repeated.
-type Buckets struct{ *Names }
-
-// Set implements pflag.Value.
-func (b Buckets) Set(list string) error {
-	for _, item := range Items(list) {
-		url, err := storage.Canonical(item)
-		name := strings.TrimSuffix(strings.TrimPrefix(url, "s3://"), "/")
-		if bucket, _, hasPath := strings.Cut(name, "/"); err == nil && hasPath && storage.CheckBucket(bucket) == nil {
-			err = fmt.Errorf("%q is a folder; give its whole bucket, %s, and narrow the node's access in the store's own policy", item, bucket)
-		}
-		if err = cmp.Or(err, storage.CheckBucket(name)); err != nil {
-			return err
-		} else if !slices.Contains(*b.Names, name) {
-			*b.Names = append(*b.Names, name)
-		}
+		return fmt.Errorf("%q is a URL, but replayaudit needs a path on a file system; mount that store, or copy the files", value)
 	}
 	return nil
 }

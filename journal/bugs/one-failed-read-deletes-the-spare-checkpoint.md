@@ -6,6 +6,6 @@
 
 **Fix.** It raises the read's error, and retention then keeps everything.
 
-**Test.** `test_no_failed_request_makes_retention_delete_what_the_run_needs` in `tests/folders/test_on_a_store.py`.
+**Test.** `test_no_failed_read_makes_retention_delete_what_the_run_needs` in `tests/folders/test_failed_reads.py`.
 
 **Cost.** Pruning waits for the next save.

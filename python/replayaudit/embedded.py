@@ -9,9 +9,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from replayaudit.record.files import on_disk
 from replayaudit.record.spool import find_command
-from replayaudit.storage import Place, Url
 
 _EXIT_S = 10
 
@@ -21,14 +19,8 @@ def spools_of(folder: Path) -> Path:
     return folder / "service" / "spools"
 
 
-def checked_home(folder: Place) -> Path:
+def check_locks(folder: Path) -> None:
     """Refuses storage without file locks, on which the service's database cannot be opened."""
-    if isinstance(folder, Url):
-        raise ValueError(
-            f"a job's own service needs a file system, and {folder} is on an object store. Start "
-            f"one with `replayaudit serve --buckets {folder.bucket}`, and give the job its "
-            "address in REPLAYAUDIT_SERVICE"
-        )
     existing = next(each for each in (folder, *folder.parents) if each.exists())
     # A folder that takes no file is refused where the job first writes to it.
     with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=existing) as probe:
@@ -39,14 +31,13 @@ def checked_home(folder: Place) -> Path:
                 f"the job's own service needs file locks, and {folder} has none ({error}). Mount "
                 "it with locks, use another folder, or give the job a REPLAYAUDIT_SERVICE"
             ) from None
-    return folder
 
 
 class EmbeddedService:
     """A child process of rank 0 that ends with it. Training does not wait for it to start."""
 
-    def __init__(self, folder: Place) -> None:
-        with open(spools_of(on_disk(folder)).with_name("service.log"), "w") as output:
+    def __init__(self, folder: Path) -> None:
+        with open(spools_of(folder).with_name("service.log"), "w") as output:
             command = [find_command(), "embedded", str(folder)]
             self._process = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=output, stderr=output

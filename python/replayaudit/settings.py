@@ -6,8 +6,7 @@ from pathlib import Path
 from typing import Literal
 
 from replayaudit.environment import check_variables
-from replayaudit.paths import refuse_urls, typed_place
-from replayaudit.storage import Place
+from replayaudit.paths import refuse_urls
 
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
 #: and the service that it asked.
@@ -29,7 +28,6 @@ class Settings:
         run: The run's name: up to 128 letters, digits, ".", "_" and "-". A run is identified by its
             name and its folder, so keep both across restarts.
         folder: The run's folder, for checkpoints and the audit's files. Every host must see it.
-            A PyTorch job may give an s3:// URL, and then needs a shared `service`.
         spool: A folder on this host's own disk, where evidence waits to be sent to the service. All
             workers of the host share it.
         service: The service's nodes, as "host:port,host:port". If it is empty, the job starts no
@@ -59,7 +57,7 @@ class Settings:
     """
 
     run: str
-    folder: Place
+    folder: Path
     spool: Path
     service: str = ""
     listen_host: str = "127.0.0.1"
@@ -83,9 +81,9 @@ class Settings:
 
     def __post_init__(self) -> None:
         check_variables()
-        refuse_urls(spool=self.spool)
-        object.__setattr__(self, "folder", typed_place(self.folder, "folder"))
-        object.__setattr__(self, "spool", Path(self.spool))  # Either may be given as a string.
+        refuse_urls(folder=self.folder, spool=self.spool)
+        for name in "folder", "spool":  # Either may be given as a string.
+            object.__setattr__(self, name, Path(getattr(self, name)))
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}", self.run):
             raise ValueError(f"run {self.run!r}: use up to 128 letters, digits, '.', '_' and '-'")
         if not 0 <= self.replay_share <= 1:

@@ -4,8 +4,7 @@ set -euo pipefail
 chart=deploy/helm/replayaudit rendered=build/chart.yaml
 mkdir -p build
 helm lint --strict $chart
-for values in service.nodes=3 'service.nodes=5,service.cordon=true,service.flags={--silent-after=1m},agent.volumes[0].name=runs,agent.volumes[0].hostPath.path=/runs' \
-    'store.buckets={runs,models},store.secret=aws,store.nodeAnnotations.role=reader,store.agentAnnotations.role=writer'; do
+for values in service.nodes=3 'service.nodes=5,service.cordon=true,service.flags={--silent-after=1m},agent.volumes[0].name=runs,agent.volumes[0].hostPath.path=/runs'; do
     helm template audit $chart --set "$values" >$rendered
     kubernetes-validate --strict $rendered
     for verb in serve agent; do

@@ -1,7 +1,7 @@
 # What the checks of an installed package share. Source it from the repository's root.
 root=$PWD
 work=$(mktemp -d)
-export GLOO_SOCKET_IFNAME=lo OMP_NUM_THREADS=1 HF_HUB_OFFLINE=1 AWS_EC2_METADATA_DISABLED=true XDG_STATE_HOME=$work/state
+export GLOO_SOCKET_IFNAME=lo OMP_NUM_THREADS=1 HF_HUB_OFFLINE=1 XDG_STATE_HOME=$work/state
 unset PYTHONPATH "${!REPLAYAUDIT_@}"
 
 finish() {

@@ -55,16 +55,16 @@ def write_troubled_run(folder):
     folder.note_halt(3, 44)
 
 
-def test_the_library_writes_the_very_bytes_of_a_sample(anywhere):
+def test_the_library_writes_the_very_bytes_of_a_sample(tmp_path):
     expected = contents_of(SAMPLES["troubled"])
-    write_troubled_run(lay_out(anywhere, {name: expected[name] for name in ("key", "secret")}))
-    written, unknown = contents_in(anywhere), dict.fromkeys(VARYING)
+    write_troubled_run(lay_out(tmp_path, {name: expected[name] for name in ("key", "secret")}))
+    written, unknown = contents_in(tmp_path), dict.fromkeys(VARYING)
     assert written.keys() == expected.keys() and written | unknown == expected | unknown
 
 
 @pytest.mark.parametrize("name", sorted(SAMPLES))
-def test_the_library_finds_in_a_sample_what_the_specification_says(anywhere, name):
-    folder, found = lay_out(anywhere, contents_of(SAMPLES[name])), SAMPLES[name]["found"]
+def test_the_library_finds_in_a_sample_what_the_specification_says(tmp_path, name):
+    folder, found = lay_out(tmp_path, contents_of(SAMPLES[name])), SAMPLES[name]["found"]
     assert (folder.key().hex(), folder.full_name()) == (found["key"], found["run"])
     run, token = identity._identity(found["name"], found["folder"], folder.secret())
     assert (run, token.hex()) == (found["run"], found["token"])

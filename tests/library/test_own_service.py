@@ -34,8 +34,8 @@ def test_storage_without_locks_is_refused(tmp_path: Path, monkeypatch: pytest.Mo
     def unsupported(*_: object) -> None:
         raise OSError(errno.ENOSYS, os.strerror(errno.ENOSYS))
 
-    embedded.checked_home(tmp_path / "run")
+    embedded.check_locks(tmp_path / "run")
     monkeypatch.setattr(fcntl, "flock", unsupported)
     with pytest.raises(ValueError, match="needs file locks"):
-        embedded.checked_home(tmp_path / "run")
+        embedded.check_locks(tmp_path / "run")
     assert not list(tmp_path.iterdir())

@@ -37,7 +37,7 @@ def test_no_import_goes_in_a_circle_or_from_the_product_to_the_stand_in():
 
 
 LAYERS = {
-    "replayaudit": """evidence_pb2 replayer_pb2 job digest storage paths environment settings record
+    "replayaudit": """evidence_pb2 replayer_pb2 job digest paths environment settings record
         embedded doctor group replay manager exact torch launch standin""",
     "replayaudit.torch": """internals imports uploads group variables clocks kernels state preflight
         capture screen settings replay history checkpoint restart provenance verify preamble

@@ -354,24 +354,10 @@ class Run:
             if each["code"] not in (0, 1, 4) and not is_excused:
                 yield 45, f"`{each['args'][0]}` on the job's folder exits with {each['code']}"
 
-    def store_away(self):
-        """A command that cannot tell says so, and `status` is not content with a named chip."""
-        named = min((t for t, _ in self.verdicts.values()), default=math.inf)
-        repaired = min((each["t"] for each in self.of["repairing"]), default=math.inf)
-        known = min((t for t, _ in self.certificates.values()), default=math.inf)
-        for each in self.of["command"] if self.whole["store fault"] else ():
-            name, code, sent = each["args"][0], each["code"], each["sent"]
-            if name not in ("status", "verdicts", "checkpoints", "resume"):
-                continue
-            if ("error" in each["body"] and code in (0, 1)) or (code == 4 and sent > known):
-                yield 154, f"`{name}` has no answer, and exits with {code}"
-            if name == "status" and code == 0 and named < sent and each["t"] < repaired:
-                yield 154, "`status` exits with 0, though a chip is named"
-
     def broken(self):
         rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
         rules += self.unproved_work, self.lone_suspects, self.looking_back, self.recovery
-        rules += self.supervision, self.watching, self.own_service, self.store_away
+        rules += self.supervision, self.watching, self.own_service
         return {finding for rule in rules for finding in rule()}
 
 
@@ -463,7 +449,6 @@ def main(path):
         print(f"A record doctored with {name} is {'caught' if caught else 'NOT caught'}.")
         void += [] if caught else [f"the checker missed {name}"]
     counts = {f"{kind}s": len(whole[kind]) for kind in ("job", "node fault", "process fault")}
-    counts["store faults"] = len(whole["store fault"])
     counts["changes of members"] = len(whole["member change"])
     counts |= {
         "chip faults": len(whole["struck"]),

@@ -100,10 +100,6 @@ class Job:
                 elif line.get("kind") == "disk fault":
                     self.disk_faults += 1
                     self.record("disk fault", does=line["does"], path=line["path"])
-                elif line.get("kind") == "reached":
-                    self.expect(
-                        150, f"what {line['host']} opens on other hosts", line["path"], None
-                    )
                 elif line.get("kind") == "replayer failed":
                     self.failed_replayers.add(line["host"])
                 elif line.get("kind") == "launched":
@@ -225,13 +221,9 @@ class Job:
     def files(self, checkpoint):
         path, state = checkpoint["path"], None
         with contextlib.suppress(OSError), LOCKS["files"]:
-            state = self.digest(self.fetch(path))
+            state = self.digest(Path(path))
         facts = {"step": checkpoint.get("step", 0), "attempt": checkpoint.get("attempt")}
         return {"path": path, "grade": checkpoint["grade"], "state": state, **facts}
-
-    def fetch(self, path):
-        """A folder of this machine with that checkpoint's files."""
-        return Path(path)
 
     def is_there(self, path):
         return Path(path).exists()
@@ -247,7 +239,7 @@ class Job:
     def drain(self):
         """Starts the agents that are missing, and waits until the spools are empty."""
         spools = self.home / "spools"
-        second = self.folder / "spools" if isinstance(self.folder, Path) else spools
+        second = self.folder / "spools"
         for spool in {record.parents[1] for record in spools.glob("*/outbox/*.ev")}:
             self.spawn(BIN, "agent", "--spool", spool)
         until(lambda: not any(any(x.glob("*/outbox/*.ev")) for x in (spools, second)), 120)

@@ -14,7 +14,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from tests.promises import deliveries, other_ranks, recoveries, saves, storage, stores
+from tests.promises import deliveries, other_ranks, recoveries, saves, storage
 from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
@@ -526,8 +526,6 @@ ONCE = {
     "rarely_damaged_messages": partial(
         damaged_messages, spec=LONG, steps=(900, 9000, 21500, 23000, 24500), promise=5
     ),
-    "recovers_on_a_store": partial(stores.recovers, spec=TORCH),
-    "store_fails_in_saves": partial(stores.fails_in_saves, spec=TORCH),
     "wrapper_without_launcher": wrapper_without_launcher,
     "restart_while_cut_off": restart_while_cut_off,
     "members_change": members_change,

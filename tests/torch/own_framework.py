@@ -3,6 +3,7 @@ background by torch.distributed.checkpoint. Arguments: OUTPUT_DIR STEPS [MISHAP]
 
 import json
 import sys
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -10,16 +11,14 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.fsdp import fully_shard
 
-from replayaudit.record.files import write_file
-from replayaudit.storage import place_of
 from replayaudit.torch import Framework, FrameworkAudit, Plan, adapters
-from replayaudit.torch.state.formats import Distributed
+from replayaudit.torch.state.formats import read_distributed
 
-output, steps, mishap = place_of(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
+output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
 
 
 class Loop(Framework):
-    step, writing, reads_in_background, uses_stores = 0, None, True, True
+    step, writing, reads_in_background = 0, None, True
 
     def plan(self):
         return Plan()
@@ -29,7 +28,7 @@ class Loop(Framework):
         return {"model": weights, "optimizer": moments, "step": self.step}
 
     def read(self, path, rank):
-        return Distributed(path)
+        return read_distributed(path)
 
     def rescue(self):
         path = output / ("latest" if "one-name" in mishap else f"step-{self.step}")
@@ -38,9 +37,7 @@ class Loop(Framework):
             state = self.contents()
             if "wrong-write" in mishap and self.step == 4:
                 state["model"]["0.bias"] = state["model"]["0.bias"] + (dist.get_rank() == 1)
-            checkpoint.future = dcp.async_save(
-                state, checkpoint_id=str(path), process_group=writers
-            )
+            checkpoint.future = dcp.async_save(state, checkpoint_id=path, process_group=writers)
             self.writing = checkpoint.future
 
     def wait(self):
@@ -59,7 +56,7 @@ model = fully_shard(torch.nn.Sequential(torch.nn.Linear(16, 20), torch.nn.Linear
 optimizer = torch.optim.AdamW(model.parameters())
 audit = FrameworkAudit(loop, torch.device("cpu"), **adapters.with_defaults({}, output))
 if resumed := audit.resume_point():
-    dcp.load(state := loop.contents(), checkpoint_id=str(resumed))
+    dcp.load(state := loop.contents(), checkpoint_id=resumed)
     set_state_dict(
         model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"]
     )
@@ -96,4 +93,4 @@ audit.finish()
 loop.wait()
 weights = model[0].weight.full_tensor().flatten().tolist()
 if dist.get_rank() == 0:
-    write_file(output / "end.json", json.dumps({"first": first, "weights": weights}).encode())
+    (output / "end.json").write_text(json.dumps({"first": first, "weights": weights}))

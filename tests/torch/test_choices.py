@@ -86,13 +86,3 @@ def test_a_scripts_option_does_not_silently_replace_the_variables_path(tmp_path,
     monkeypatch.setenv("REPLAYAUDIT_RESUME", str(path))
     with pytest.raises(SetupError, match="Drop either"):
         choosing.choose(world, SimpleNamespace(resume=None, report_only=False))
-
-
-@pytest.mark.parametrize(
-    "typed", ["S3://b/run/step-2", "s3a://b/run/step-2/", "s3://b//run/step-2"]
-)
-@pytest.mark.parametrize("resume", ["s3://b/run/step-2", "recommended"])
-def test_the_variable_may_name_a_checkpoint_on_a_store_in_any_spelling(monkeypatch, typed, resume):
-    monkeypatch.setenv("REPLAYAUDIT_RESUME", typed)
-    settings = SimpleNamespace(resume=resume)
-    assert (choosing._two_orders(settings), choosing._given(settings)) == ("", "s3://b/run/step-2")

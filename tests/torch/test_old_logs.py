@@ -1,7 +1,6 @@
 """A long run's old logs are packed, or deleted once no proof can need them."""
 
 import contextlib
-import itertools
 import os
 import shutil
 import threading
@@ -12,12 +11,10 @@ from unittest.mock import patch
 import pytest
 
 from replayaudit.evidence_pb2 import Chip, Feedback, Lineage, Stretch
-from replayaudit.record.files import entries_in, write_file
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch.checkpoint import old_logs
 from replayaudit.torch.history import packs
 from replayaudit.torch.history.step_log import Entry, StepLog, unproved
-from tests.support.store import LOSE_REPLY
 from tests.torch.small_jobs import DDP, mlp, run
 from tests.torch.test_verify_arguments import Run
 
@@ -79,36 +76,6 @@ def test_a_packing_that_fails_at_any_point_loses_nothing(tmp_path, call, failing
     assert read == [*FILES[:2], "newer", FILES[3]]
     with pytest.raises(FileNotFoundError):
         packs.read(tmp_path / "trails/N/71.rng")
-
-
-@pytest.mark.parametrize("failure", [503, LOSE_REPLY])
-def test_a_packing_on_a_store_that_fails_from_any_request_on_loses_nothing(store, failure):
-    store.limit_tries(1)
-    for failing in itertools.count():
-        folder, numbers = store.url / str(failing), itertools.count(-failing)
-        for name in FILES:
-            write_file(folder / name, name.encode())
-        store.trouble = lambda _, numbers=numbers: failure if next(numbers) >= 0 else None
-        with contextlib.suppress(OSError):
-            packs.pack(folder, "N")
-        store.come_back()
-        assert [packs.read(folder / each).decode() for each in FILES] == list(FILES)
-        if next(numbers) <= 0:
-            break
-    assert [each.name for each in entries_in(folder, deep=True)] == ["trails/N/packed.zip"]
-
-
-def test_a_step_log_that_the_store_fails_to_give_is_not_taken_for_a_lost_one(store):
-    store.limit_tries(1)
-    last = train(store.url, 1, [1, 2, 3])
-    packs.pack(store.url, "attempt-1-step-1")
-    store.requests.clear()
-    assert len(list(unproved(store.url, last, 0, ()))) == 3
-    for failing in range(len(store.requests)):
-        numbers = itertools.count(-failing)
-        store.trouble = lambda _, numbers=numbers: 503 if next(numbers) == 0 else None
-        with pytest.raises(ValueError, match="cannot be read"):
-            list(unproved(store.url, last, 0, ()))
 
 
 def test_a_damaged_pack_gives_no_wrong_bytes(tmp_path):

@@ -1,17 +1,5 @@
 # Build it from the Dockerfile, and push it to a registry of your own.
-image: replayaudit:0.4.0
-
-# For runs at s3:// URLs; see docs/object-stores.md.
-store:
-  # The only buckets that the nodes may read. None by default, as any host can name a URL.
-  buckets: []
-  # A Secret with AWS's usual variables, such as AWS_ENDPOINT_URL, for the nodes and the agents:
-  #   kubectl create secret generic replayaudit-store --from-env-file=aws.env
-  secret: ""
-  # Or annotations that give their service accounts a role, such as eks.amazonaws.com/role-arn.
-  # Nodes only list and read. Agents also write notes in a run's folder.
-  nodeAnnotations: {}
-  agentAnnotations: {}
+image: replayaudit:0.4.0.dev10
 
 service:
   # 3 or 5. It is fixed once the cluster has formed; docs/operations.md says how to add or remove a node.

@@ -170,7 +170,7 @@ async function draw() {
     show("timeline", timeline(run, checkpoints, verdicts));
     show("cases", cases(run, verdicts));
     document.title = `${troubled(run) ? "⚠ " : ""}${run.run} · replayaudit`;
-    if (run.stale) status.problem ||= run.unread || "the node has no recent look at this run's storage, so its checkpoints may be gone";
+    if (run.stale) status.problem ||= "the node has no recent look at this run's storage, so its checkpoints may be gone";
     if (stale || found.stale) status.problem ||= UNCONFIRMED;
   }
   show("empty", found.refusal || (status.runs.length ? `No run is called ${chosenRun()}. Choose one above.` : "No run has sent evidence yet."));

@@ -119,7 +119,7 @@ export function resume(run) {
   const c = run.resume;
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)))
-    .concat(run.stale ? [h("p.warn", `⚠ Stale: ${run.unread || "the node has no recent look at this run's storage"}, so do not rely on this.`)] : []);
+    .concat(run.stale ? [h("p.warn", "⚠ Stale: the node has no recent look at this run's storage, so do not rely on this.")] : []);
   if (!c) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved || run.lacks ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),

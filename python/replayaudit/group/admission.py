@@ -22,7 +22,6 @@ from replayaudit.record import marks
 from replayaudit.record.files import same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
-from replayaudit.storage import Url
 
 #: The most named chips that a message lists.
 MAX_LISTED = 16
@@ -189,8 +188,7 @@ def shared_service(settings: Settings, spool: Spool) -> str:
 
 def _own_service(settings: Settings) -> str:
     """The folder that leads to the job's embedded service, or "" if it has none."""
-    if isinstance(folder := settings.folder.absolute(), Url):
-        return ""
+    folder = settings.folder.absolute()
     return str(folder) if embedded.spools_of(folder) in settings.spool.parents else ""
 
 

@@ -5,11 +5,11 @@ news cannot have been, whatever the clocks say. News that is missed only widens 
 """
 
 import contextlib
+from pathlib import Path
 
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import read_file, write_file
-from replayaudit.storage import Place
 
 #: The judge refuses a lineage with more.
 MAX_LIFTS = 8
@@ -36,7 +36,7 @@ def _news(world: World) -> list[str]:
     return [answered, noted, world.spool.feedback().lifted_halt]
 
 
-def _noted(note: Place, answered: str) -> str:
+def _noted(note: Path, answered: str) -> str:
     """Keeps the service's answer for a start that gets none. `lift-halt` writes the note too."""
     with contextlib.suppress(OSError):
         if answered:

@@ -23,14 +23,10 @@ from replayaudit.record.files import (
     ABSENT,
     files_in,
     make_folder,
-    on_disk,
     read_file,
-    reading,
     sync_folder,
-    touch,
     write_file,
 )
-from replayaudit.storage import Place
 
 MANIFEST = "manifest.json"
 MAX_SHARDS = 64
@@ -87,7 +83,7 @@ def export_shard(job: Job, step: int, shard: int, shards: int) -> list[Array]:
 
 
 def write_shard(
-    path: Place, job: Job, lineage: Lineage, shard: int, shards: int, facts: Mapping[str, Any] = {}
+    path: Path, job: Job, lineage: Lineage, shard: int, shards: int, facts: Mapping[str, Any] = {}
 ) -> list[Array]:
     """Returns the slices of the state, as the chip copied them out."""
     make_folder(path)
@@ -99,11 +95,11 @@ def write_shard(
     return exported
 
 
-def read_back(path: Place, pieces: list[Array]) -> File:
+def read_back(path: Path, pieces: list[Array]) -> File:
     """Reads a file that another host wrote, and compares it with this replica's own pieces."""
     seen, size_bytes, matches = xxhash.xxh3_128(), 0, True
     try:
-        with reading(path) as file:
+        with open(path, "rb") as file:
             for piece in map(raw_bytes, pieces):
                 for start in range(0, len(piece), _READ_BYTES):
                     expected = piece[start : start + _READ_BYTES].tobytes()
@@ -117,7 +113,7 @@ def read_back(path: Place, pieces: list[Array]) -> File:
     return File(name=path.name, size_bytes=size_bytes, digest=seen.hexdigest(), matches=matches)
 
 
-def read_lineage(path: Place) -> Lineage:
+def read_lineage(path: Path) -> Lineage:
     return json_format.ParseDict(
         read_manifest(path)["lineage"], Lineage(), ignore_unknown_fields=True
     )
@@ -161,23 +157,23 @@ def report_damage(path: Path, host: str) -> None:
                 mark_damaged(path, f"{hosts[0]} and {hosts[1]} found that it has changed")
 
 
-def mark_damaged(path: Place, reason: str) -> None:
+def mark_damaged(path: Path, reason: str) -> None:
     try:
         write_file(path / DAMAGED, reason.encode())
     except OSError as error:
         log.warning("%s is damaged, and cannot be marked; remove it by hand: %s", path, error)
 
 
-def mark_failed(path: Place) -> None:
+def mark_failed(path: Path) -> None:
     """Leaves `FAILED`. If the storage takes not even an empty file, the manifest gets that name."""
     try:
-        touch(path / FAILED)
+        (path / FAILED).touch()
     except OSError:
         with contextlib.suppress(OSError):
-            (on_disk(path) / MANIFEST).rename(on_disk(path) / FAILED)
+            (path / MANIFEST).rename(path / FAILED)
 
 
-def looks_whole(path: Place) -> bool:
+def looks_whole(path: Path) -> bool:
     """Whether a checkpoint has its manifest and shards, and no mark against it. Raises OSError."""
     try:
         shards = map(shard_name, range(read_manifest(path).get("shards", 0)))
@@ -188,7 +184,7 @@ def looks_whole(path: Place) -> bool:
     return names.issuperset(shards) and names.isdisjoint((DAMAGED, FAILED))
 
 
-def read_manifest(path: Place, name: str = MANIFEST) -> dict[str, Any]:
+def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
     """Raises ValueError if the manifest is missing, damaged, or from a newer release."""
     try:
         return parse_manifest(path, read_file(path / name))
@@ -196,7 +192,7 @@ def read_manifest(path: Place, name: str = MANIFEST) -> dict[str, Any]:
         raise unusable(path, error) from error
 
 
-def parse_manifest(path: Place, text: bytes) -> dict[str, Any]:
+def parse_manifest(path: Path, text: bytes) -> dict[str, Any]:
     """The same for what has been read in that folder."""
     try:
         manifest = dict(json.loads(text))
@@ -218,7 +214,7 @@ def raise_if_unread(error: ValueError) -> None:
         raise cause
 
 
-def unusable(path: Place, reason: object) -> ValueError:
+def unusable(path: Path, reason: object) -> ValueError:
     return ValueError(f"cannot resume from {path}: {reason}; ask `replayaudit resume` for another")
 
 

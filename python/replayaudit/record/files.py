@@ -1,171 +1,198 @@
 """Reads and writes files, so that neither a crash nor failing storage gives a wrong picture.
 
 After a crash, a file is either complete or absent. And only "no such file" means that it is absent:
-`Path.glob`, and in some Pythons `Path.exists`, take any error for that.
-
-A function that takes a `Place` works on a file system and on an object store alike. It raises
-OSError if the storage does not say. storage/interface.py has what each operation promises.
+`Path.glob`, and in some Pythons `Path.exists`, take any error for that. These raise OSError.
 """
 
 import contextlib
 import errno
 import fnmatch
 import os
-import re
 import shutil
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import BinaryIO, cast
+from stat import S_ISDIR, S_ISREG
+from typing import BinaryIO
 
 from replayaudit.digest import digest
-from replayaudit.storage import ABSENT as ABSENT
-from replayaudit.storage import Entry, Place, SomePlace, Url, disk, place_of, storage_of
+
+ABSENT = FileNotFoundError, NotADirectoryError
+#: How a file system says that it lacks an operation.
+UNSUPPORTED = errno.ENOTSUP, errno.ENOSYS, errno.EINVAL, errno.ENOLCK
 
 
-def stat_of(path: Place) -> Entry:
+@dataclass(frozen=True, slots=True)
+class Entry:
+    name: str  #: from the folder that was listed
+    size_bytes: int
+    modified_ns: int
+    #: Differs once the file was written again. Compare only two of one path.
+    stamp: str
+    is_folder: bool = False
+
+    @property
+    def modified_s(self) -> float:
+        return self.modified_ns / 1e9
+
+
+def stat_of(path: Path) -> Entry:
     """Of a file or a folder."""
-    return storage_of(path).stat(path, folders=True)
+    found = path.stat()
+    stamp, is_folder = str(found.st_ctime_ns), S_ISDIR(found.st_mode)
+    return Entry(path.name, found.st_size, found.st_mtime_ns, stamp, is_folder)
 
 
-def is_there(path: Place) -> bool:
-    """Whether a file or a folder is. On a store, a folder is there while it holds a file."""
+def is_there(path: Path) -> bool:
     with contextlib.suppress(*ABSENT):
-        stat_of(path)
+        path.stat()
         return True
     return False
 
 
-def is_file(path: Place) -> bool:
-    """On a store this takes one request, where `is_there` may take two."""
+def is_file(path: Path) -> bool:
     with contextlib.suppress(*ABSENT):
-        storage_of(path).stat(path, folders=False)
-        return True
+        return not stat_of(path).is_folder
     return False
 
 
-def is_folder(path: Place) -> bool:
+def is_folder(path: Path) -> bool:
     with contextlib.suppress(*ABSENT):
         return stat_of(path).is_folder
     return False
 
 
-def is_link(path: Place) -> bool:
-    return isinstance(path, Path) and path.is_symlink()
-
-
-def same_place(one: Place | str, other: Place | str) -> bool:
+def same_place(one: Path | str, other: Path | str) -> bool:
     """Whether two paths lead to one file or folder, even by way of a link or a second mount."""
-    first, second = place_of(one), place_of(other)
-    if isinstance(first, Url) or isinstance(second, Url):
-        return first == second
     try:
-        return os.path.samefile(str(one), str(other))
+        return os.path.samefile(one, other)
     except OSError:
-        return os.path.realpath(first) == os.path.realpath(second)
+        return os.path.realpath(one) == os.path.realpath(other)
 
 
-def on_disk(place: Place) -> Path:
-    """For work that needs a file system. Raises OSError for a store."""
-    if isinstance(place, Url):
-        raise OSError(errno.ENOTSUP, "This needs a file system, and not a store", str(place))
-    return place
+def name_within(path: Path, folder: Path) -> str | None:
+    """The way from a folder down to a path: "." for itself, and None for one outside it."""
+    return str(path.relative_to(folder)) if path.is_relative_to(folder) else None
 
 
-def names_in(folder: Place) -> list[str]:
-    """In no order. A file system raises FileNotFoundError if there is no such folder."""
-    return storage_of(folder).names(folder, prefix="")
-
-
-def files_in(folder: SomePlace, pattern: str = "*") -> list[SomePlace]:
+def files_in(folder: Path, pattern: str = "*") -> list[Path]:
     """Its files and folders, sorted. Empty if there is no such folder."""
     with contextlib.suppress(*ABSENT):
-        names = storage_of(folder).names(folder, prefix=re.split(r"[*?[]", pattern)[0])
-        return [cast(SomePlace, folder / name) for name in sorted(fnmatch.filter(names, pattern))]
+        return [folder / name for name in sorted(fnmatch.filter(os.listdir(folder), pattern))]
     return []
 
 
-def entries_in(folder: Place, deep: bool = False) -> list[Entry]:
+def entries_in(folder: Path, deep: bool = False) -> list[Entry]:
     """Like `files_in`, with sizes and stamps. If `deep`, the files at any depth, and no folder."""
-    with contextlib.suppress(*ABSENT):
-        return sorted(storage_of(folder).entries(folder, deep), key=lambda entry: entry.name)
-    return []
+    found = []
+    for path in files_in(folder):
+        with contextlib.suppress(*ABSENT):  # It was deleted meanwhile, or is a broken link.
+            entry = stat_of(path)
+            if not deep or S_ISREG(path.stat().st_mode):  # To open a pipe could block.
+                found.append(entry)
+            elif entry.is_folder and not path.is_symlink():
+                found += (replace(e, name=f"{path.name}/{e.name}") for e in entries_in(path, deep))
+    return sorted(found, key=lambda entry: entry.name)
 
 
-def read_file(path: Place, start: int = 0, size_bytes: int | None = None) -> bytes:
-    """On a store this takes one request, however much or little it reads."""
-    return storage_of(path).read(path, start, size_bytes)
+def read_file(path: Path, start: int = 0, size_bytes: int | None = None) -> bytes:
+    """Returns less than `size_bytes` only at the file's end."""
+    if not start and size_bytes is None:
+        return path.read_bytes()
+    with open(path, "rb") as file:
+        file.seek(start)
+        return file.read(size_bytes)
 
 
-def read_if_there(path: Place) -> bytes:
+def read_if_there(path: Path) -> bytes:
     """Empty if there is no such file."""
     with contextlib.suppress(*ABSENT):
         return read_file(path)
     return b""
 
 
-def reading(path: Place) -> AbstractContextManager[BinaryIO]:
-    """For a large file. On a store it reads ahead, with one request for each 8 MiB."""
-    return storage_of(path).reading(path)
-
-
 def write_file(
-    path: Place,
+    path: Path,
     *chunks: bytes | memoryview,
     sync: bool = True,
     replace: bool = True,
     mode: int = 0o666,
 ) -> None:
-    """Writes `path` atomically. Unless `replace`, raises FileExistsError if it is there."""
-    storage_of(path).write(path, chunks, sync, replace, mode)
+    """Writes `path` atomically. Unless `replace`, raises FileExistsError if it is there.
+
+    That takes a hard link. Without those, the file is empty for a moment.
+    """
+    with writing(path, sync, replace, mode) as file:
+        file.writelines(chunks)
 
 
-def writing(path: Place, sync: bool = True) -> AbstractContextManager[BinaryIO]:
-    """For a large file. It appears only if the context ends without an error. Do not seek."""
-    return storage_of(path).writing(path, sync)
+@contextlib.contextmanager
+def writing(
+    path: Path, sync: bool = True, replace: bool = True, mode: int = 0o666
+) -> Iterator[BinaryIO]:
+    """For a large file. It appears only if the context ends without an error."""
+    draft = path.with_name(f"{path.stem}.{os.urandom(4).hex()}.tmp")
+    try:
+        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+            if sync:
+                file.flush()
+                os.fsync(file.fileno())
+        (os.replace if replace else _move_to_new)(draft, path)
+    finally:
+        draft.unlink(missing_ok=True)
+    if sync:
+        sync_folder(path.parent)
 
 
-def touch(path: Place) -> None:
-    """Leaves an empty file whose name says it all. A full disk may still take that."""
-    if isinstance(path, Path):
-        path.touch()
-    else:
-        write_file(path)
+def copy_file(source: Path, target: Path) -> None:
+    with open(source, "rb") as old, writing(target) as new:
+        shutil.copyfileobj(old, new)
 
 
-def copy_file(source: Place, target: Place) -> None:
-    if (storage := storage_of(source)) is storage_of(target):
-        storage.copy(source, target)
-    else:
-        with reading(source) as old, writing(target) as new:
-            shutil.copyfileobj(old, new)
-
-
-def delete_file(path: Place) -> None:
+def delete_file(path: Path) -> None:
     """Does nothing if it is not there."""
-    storage_of(path).delete(path)
+    path.unlink(missing_ok=True)
 
 
-def delete_folder(folder: Place) -> None:
+def delete_folder(folder: Path) -> None:
     """Deletes all that it holds too. Does nothing if it is not there."""
-    storage_of(folder).delete_folder(folder)
+    shutil.rmtree(folder, True)  # It ignores errors, and so deletes all that it can.
+    if os.path.lexists(folder):
+        shutil.rmtree(folder)  # This says why some is left.
 
 
-def make_folder(folder: Place, parents: bool = False) -> None:
-    """Does nothing if it is there. A store needs none."""
-    if isinstance(folder, Path):
-        folder.mkdir(parents=parents, exist_ok=True)
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in UNSUPPORTED:  # as on SMB, whose server keeps its own folders
+            raise
+    finally:
+        os.close(descriptor)
 
 
-def sync_folder(folder: Place) -> None:
-    if isinstance(folder, Path):
-        disk.sync_folder(folder)
+def _move_to_new(draft: Path, path: Path) -> None:
+    try:
+        os.link(draft, path)
+    except OSError as error:
+        if error.errno not in (errno.EPERM, *UNSUPPORTED):
+            raise
+        path.touch(0o600, exist_ok=False)
+        os.replace(draft, path)
 
 
-def write_checked(path: Place, body: bytes) -> None:
+def make_folder(folder: Path, parents: bool = False) -> None:
+    """Does nothing if it is there."""
+    folder.mkdir(parents=parents, exist_ok=True)
+
+
+def write_checked(path: Path, body: bytes) -> None:
     write_file(path, digest(body) + body)
 
 
-def read_checked(path: Place, if_damaged: bytes | None = None) -> bytes:
+def read_checked(path: Path, if_damaged: bytes | None = None) -> bytes:
     """Empty if there is no such file. Damage raises OSError, unless `if_damaged` is safe to use."""
     try:
         raw = read_file(path)

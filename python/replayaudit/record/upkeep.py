@@ -11,7 +11,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from replayaudit.record.files import files_in, is_there, stat_of, write_file
-from replayaudit.storage import Place
 
 #: See record/folder/. `training` and the attempts' own files are left out: their times are read.
 _IDENTITY = "key", "secret", "run.json"
@@ -32,25 +31,22 @@ PAUSE_S = 6 * 3600
 class Upkeep:
     """Rank 0 calls `refresh` with each checkpoint."""
 
-    def __init__(self, folder: Place) -> None:
+    def __init__(self, folder: Path) -> None:
         self._folder, self._due_s = folder, 0.0
         self._watched: list[tuple[Path, bytes, os.stat_result]] = []
         self._inode = 0
 
-    def watch(self, path: Place) -> None:
+    def watch(self, path: Path) -> None:
         """Names the attempt's file. It is put back if it goes, and so is the run's identity.
 
         A purge may come between two checkpoints, or while one is being written.
         """
-        if isinstance(path, Path) and isinstance(self._folder, Path):
-            files = filter(is_there, [path, *(self._folder / name for name in _IDENTITY)])
-            self._watched = [(each, each.read_bytes(), each.stat()) for each in files]
-            self._inode = self._folder.stat().st_ino
+        files = filter(is_there, [path, *(self._folder / name for name in _IDENTITY)])
+        self._watched = [(each, each.read_bytes(), each.stat()) for each in files]
+        self._inode = self._folder.stat().st_ino
 
     def refresh(self) -> None:
         """Sets the notes' times to the present, as far as the storage allows."""
-        if not isinstance(self._folder, Path):  # A store deletes only by its owner's rules.
-            return
         with contextlib.suppress(OSError):
             # A folder that was moved or deleted, and then made again, is not this run's.
             is_same = self._folder.stat().st_ino == self._inode
@@ -60,7 +56,7 @@ class Upkeep:
                     write_file(path, contents, mode=stat.S_IMODE(status.st_mode))
                     os.utime(path, (time.time(), status.st_mtime))
         if time.monotonic() >= self._due_s:
-            notes = list(self._notes(self._folder))
+            notes = list(self._notes())
             are_many = len(notes) > FEW_NOTES
             for note in () if are_many and self._was_refreshed() else reversed(notes):
                 with contextlib.suppress(OSError):
@@ -73,9 +69,9 @@ class Upkeep:
             return 0 <= time.time() - stat_of(self._folder / _NOTES[0]).modified_s < PAUSE_S / 2
         return False
 
-    def _notes(self, folder: Path) -> Iterator[Path]:
-        yield from (folder / name for name in (*_NOTES, *_FOLDERS))
+    def _notes(self) -> Iterator[Path]:
+        yield from (self._folder / name for name in (*_NOTES, *_FOLDERS))
         for name in _FOLDERS:
             with contextlib.suppress(OSError):
-                notes = files_in(folder / name)
+                notes = files_in(self._folder / name)
                 yield from (each for each in notes if name != "attempts" or not each.name.isdigit())

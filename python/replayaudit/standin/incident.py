@@ -6,9 +6,8 @@ The script runs under `replayaudit supervise`, with the replay log on. Three pro
 hosts, and three as spares. One host flips a low bit that no check sees, and later one that gets it
 named. Nobody helps. At the end `verify` shows that the job has the fault-free weights.
 
-Give the script a new output folder, which may be an s3:// URL. The rehearsal has its own service,
-unless you name yours. Your dashboard, alerts and hooks then hear of it, under names that no real
-host can have.
+Give the script a new output folder. The rehearsal has its own service, unless you name yours.
+Your dashboard, alerts and hooks then hear of it, under names that no real host can have.
 """
 
 import argparse
@@ -26,7 +25,6 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from replayaudit.paths import typed_place
 from replayaudit.record.spool import find_command
 from replayaudit.standin.links import loopback_address
 
@@ -36,7 +34,6 @@ FAULTY = HOSTS[1]
 #: Starts a rank for each host, as `srun` would.
 _LAUNCH = """exec "$0" -m torch.distributed.run --standalone --local-addr 127.0.0.1 \
 --nproc-per-node "$(echo "$REPLAYAUDIT_HOSTS" | awk -F, '{print NF}')" -m "$@" """
-_BUCKET = re.compile(r"(?i)\bs3[an]?:/+([\w.-]+)")
 #: The lines of the supervisor's output that tell the story.
 _TOLD = re.compile(r"(rehearsal: flipped|starting the job|the job is recoverable|Looked back).*")
 
@@ -83,7 +80,7 @@ def be_a_host(args: argparse.Namespace) -> None:
 
     def redirect(options: dict[str, Any]) -> None:
         if is_first and is_first.pop():
-            refuse_used(typed_place(options["folder"], "folder"))
+            refuse_used(Path(options["folder"]))
         for name in "service", "spool", "run":
             options[name] = os.environ[f"REPLAYAUDIT_{name.upper()}"]
         if args.secrets:  # An agent has one host's credential.
@@ -148,12 +145,10 @@ def take_back() -> bool:
 
 
 @contextlib.contextmanager
-def own_service(scratch: str, args: list[str]) -> Iterator[str]:
+def own_service(scratch: str) -> Iterator[str]:
     address, ledger = f"{loopback_address()}:7400", f"{scratch}/ledger"
     ask("ledger", "init", "--data", ledger)
     serve = [find_command(), "serve", "--data", ledger, "--listen", address]
-    if buckets := sorted(set(_BUCKET.findall(" ".join(args)))):
-        serve += "--buckets", ",".join(buckets)
     with subprocess.Popen(serve, stderr=subprocess.DEVNULL) as node:
         try:
             print(f"The dashboard is at http://{address}", flush=True)
@@ -191,9 +186,7 @@ def main() -> None:
         # A GPU is known by its serial number, so it could not pose as a spare.
         os.environ.update(CUDA_VISIBLE_DEVICES="", ACCELERATE_USE_CPU="true", OMP_NUM_THREADS="1")
         os.environ.update(REPLAYAUDIT_RUN=run, REPLAYAUDIT_SPOOL=f"{scratch}/spool")
-        service = (
-            shared_service(args.service, run) if args.service else own_service(scratch, args.args)
-        )
+        service = shared_service(args.service, run) if args.service else own_service(scratch)
         with service as os.environ["REPLAYAUDIT_SERVICE"]:
             if not play(run, log := Path(scratch, "log")):
                 sys.exit(f"{log.read_text(errors='replace')}\nrehearsal: it did not end well")

@@ -12,7 +12,6 @@ import torch
 import torch.distributed as dist
 
 from replayaudit import Lineage, PeerLostError, RunFolder, StoppedError
-from replayaudit.record.files import on_disk
 from replayaudit.standin import gloo
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
@@ -159,7 +158,7 @@ class _Unaudited:
 
     def _checkpoint(self, attempt: int) -> None:
         worker, state = self._worker, self._state
-        path = on_disk(self._folder.checkpoint_path(attempt, self._done))
+        path = self._folder.checkpoint_path(attempt, self._done)
         path.mkdir(exist_ok=True)
         rest = state.small_state()
         saved = attempt, self._done, dict(rest), state.layout(rest), self._tensors()

@@ -12,10 +12,6 @@
 {{- end -}}
 {{- end -}}
 
-{{- define "replayaudit.storeSettings" -}}
-envFrom: [{{ with .Values.store.secret }}{secretRef: {name: {{ quote . }}}}{{ end }}]
-{{- end -}}
-
 {{- define "replayaudit.locked" -}}
 securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
 {{- end -}}

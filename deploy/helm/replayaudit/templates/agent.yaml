@@ -1,13 +1,5 @@
 {{- if .Values.agent.enabled }}
 {{- $labels := dict "app.kubernetes.io/name" "replayaudit-agent" "app.kubernetes.io/instance" .Release.Name | toJson }}
-{{- with .Values.store.agentAnnotations }}
-apiVersion: v1
-kind: ServiceAccount
-metadata:
-  name: {{ $.Release.Name }}-agent
-  annotations: {{ toJson . }}
----
-{{- end }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
@@ -20,9 +12,6 @@ spec:
       labels: {{ $labels }}
     spec:
       enableServiceLinks: false
-      {{- if .Values.store.agentAnnotations }}
-      serviceAccountName: {{ .Release.Name }}-agent
-      {{- end }}
       securityContext: {runAsUser: {{ .Values.agent.user }}}
       nodeSelector: {{ toJson .Values.agent.nodeSelector }}
       tolerations: {{ toJson .Values.agent.tolerations }}
@@ -34,7 +23,6 @@ spec:
             - --spool=/spool
             - --credential=/credential
             - --service={{ include "replayaudit.service" . }}
-          {{ include "replayaudit.storeSettings" . }}
           {{ include "replayaudit.locked" . }}
           volumeMounts:
             - {name: spool, mountPath: /spool}

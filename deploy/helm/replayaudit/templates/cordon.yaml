@@ -1,5 +1,10 @@
 {{- if .Values.service.cordon }}
 {{- $role := printf "%s-%s-cordon" .Release.Namespace .Release.Name }}
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: {{ .Release.Name }}
+---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata:

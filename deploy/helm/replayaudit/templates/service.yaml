@@ -1,13 +1,4 @@
 {{- $labels := dict "app.kubernetes.io/name" "replayaudit" "app.kubernetes.io/instance" .Release.Name | toJson }}
-{{- $hasAccount := or .Values.service.cordon .Values.store.nodeAnnotations }}
-{{- if $hasAccount }}
-apiVersion: v1
-kind: ServiceAccount
-metadata:
-  name: {{ .Release.Name }}
-  annotations: {{ toJson .Values.store.nodeAnnotations }}
----
-{{- end }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -46,7 +37,7 @@ spec:
       labels: {{ $labels }}
     spec:
       enableServiceLinks: false
-      {{- if $hasAccount }}
+      {{- if .Values.service.cordon }}
       serviceAccountName: {{ .Release.Name }}
       {{- end }}
       securityContext: {runAsNonRoot: true, fsGroup: 65532}
@@ -71,13 +62,9 @@ spec:
             {{- if .Values.service.cordon }}
             - --cordon
             {{- end }}
-            {{- range .Values.store.buckets }}
-            - --buckets={{ . }}
-            {{- end }}
             {{- range .Values.service.flags }}
             - {{ quote . }}
             {{- end }}
-          {{ include "replayaudit.storeSettings" . }}
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: XDG_STATE_HOME, value: /state}

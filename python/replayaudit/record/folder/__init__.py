@@ -1,4 +1,4 @@
-"""The run's folder, on a file system or an object store. It holds all that must outlast a job.
+"""The run's folder. It holds all that must outlast a job.
 
 tests/folders/README.md specifies its files. Each module here has one subject of `RunFolder`.
 A method that cannot read what it needs raises OSError, unless it says what it assumes instead.
@@ -25,7 +25,6 @@ from replayaudit.record.folder.lineages import (
 )
 from replayaudit.record.folder.retention import Retention
 from replayaudit.record.folder.services import Services
-from replayaudit.storage import Place
 
 __all__ = [
     "MAX_ORIGINS",
@@ -48,7 +47,7 @@ class RunFolder(Retention, Doubts, Services):
     `secret`. The audit uses the other methods.
 
     Args:
-        path: `Settings.folder`, a path or an s3:// URL. It is created if it does not exist.
+        path: `Settings.folder`. It is created if it does not exist.
     """
 
     def note_end(self, group: bytes, why: bytes) -> None:
@@ -85,11 +84,11 @@ class RunFolder(Retention, Doubts, Services):
     def note_saves_in(self, places: set[str]) -> None:
         write_checked(self.path / "saves-in", json.dumps(sorted(places)).encode())
 
-    def overflow_spool(self, host: str) -> Path | None:
-        """Where a host's evidence goes when its own spool is full. A store has no such place."""
-        return self._spools / quote(host, safe="") if isinstance(self._spools, Path) else None
+    def overflow_spool(self, host: str) -> Path:
+        """Where a host's evidence goes when its own spool is full."""
+        return self._spools / quote(host, safe="")
 
-    def has_replaced(self, path: Place) -> bool:
+    def has_replaced(self, path: Path) -> bool:
         """Whether a checkpoint of this folder is gone, and a later attempt has written one."""
         name = re.fullmatch(r"attempt-(\d+)-step-\d+", path.name)
         if not name or is_there(path) or not same_place(path.parent, self.path):

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import re
 import time
 from collections.abc import Iterable
@@ -22,17 +23,14 @@ from replayaudit.record.files import (
     is_file,
     is_there,
     make_folder,
-    names_in,
     read_checked,
     read_file,
     stat_of,
-    touch,
     write_checked,
     write_file,
 )
 from replayaudit.record.folder.lineages import CHIP_ID_BYTES, attempts_of, split_ids
 from replayaudit.record.upkeep import Upkeep
-from replayaudit.storage import Place, place_of
 
 _UNKNOWN_SERVICE = "?"
 _READERS = 32
@@ -61,12 +59,11 @@ class Launch:
 
 
 class Attempts:
-    def __init__(self, path: Place | str) -> None:
-        self.path = place_of(path).resolve()
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).resolve()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
         self._spools, self._launches = self.path / "spools", self.path / "launches"
-        if isinstance(self.path, Path):
-            self._make_folders()
+        self._make_folders()
         self._shared_service, self._plain, self._history = "", False, ""
         self.upkeep = Upkeep(self.path)
 
@@ -146,7 +143,7 @@ class Attempts:
         """Notes which ledger hears of an attempt, since no other can answer for its checkpoints."""
         with contextlib.suppress(OSError):  # The next checkpoint tries again, and so do agents.
             if history.isalnum() and is_file(self._attempts / f"{attempt}.shared"):
-                touch(self._attempts / f"{attempt}.ledger-{history}")
+                (self._attempts / f"{attempt}.ledger-{history}").touch()
 
     def had_plain_service(self, attempt: int) -> bool:
         """Whether an attempt's shared service is known to have had no TLS."""
@@ -164,8 +161,8 @@ class Attempts:
         return had_shared != shared and self.has_own_service()
 
     def has_own_service(self) -> bool:
-        """Whether a job has started one here. That takes a file system."""
-        return isinstance(self.path, Path) and is_there(self.path / "service" / "spools")
+        """Whether a job has started one here."""
+        return is_there(self.path / "service" / "spools")
 
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""
@@ -212,19 +209,19 @@ class Attempts:
     def data_orders(self, first_attempt: int) -> set[str]:
         return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
 
-    def checkpoint_path(self, attempt: int, step: int) -> Place:
+    def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"
 
     def checkpoints(self) -> list[tuple[int, int]]:
         """The attempt and step of each, oldest first."""
-        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in names_in(self.path))
+        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
     def _make_folders(self) -> None:
         there: list[str] = []
         # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
         with contextlib.suppress(OSError):
-            there = names_in(self.path)
+            there = os.listdir(self.path)
         for each in (self._attempts, self._open, self._spools, self._launches):
             if each.name not in there:  # Thousands of ranks would queue for the folder's lock.
                 make_folder(each, parents=True)
@@ -245,14 +242,14 @@ class Attempts:
         return stat_of(self._attempts / str(min(taken))).stamp.encode() if taken else b""
 
     def _taken(self) -> list[int]:
-        return [int(name) for name in names_in(self._attempts) if name.isdigit()]
+        return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
     def _first_attempts(self, note: str = "chips") -> set[int]:
         """Those of the launches that have such a note."""
         return {int(path.stem) for path in files_in(self._launches, f"*.{note}")}
 
 
-def written_on_one_host(path: Place) -> bool:
+def written_on_one_host(path: Path) -> bool:
     """An earlier release's manifest does not say, but the folder that it lies in does."""
     noted = path.parent / "attempts" / f"{read_lineage(path).attempt}.one-host"
     return bool(read_manifest(path).get("hosts", 1 if is_file(noted) else 0) == 1)

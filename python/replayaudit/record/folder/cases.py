@@ -5,6 +5,7 @@ import errno
 import json
 import logging
 from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -25,7 +26,6 @@ from replayaudit.record.files import (
     write_file,
 )
 from replayaudit.record.folder.attempts import Attempts, joined
-from replayaudit.storage import Place, Url
 
 MAX_OPEN_CLAIMS = 1024
 
@@ -47,8 +47,7 @@ class Cases(Attempts):
 
     def convicted_by_s(self) -> float:
         """A time that is no earlier than any of those convictions."""
-        rounding_s = 1 if isinstance(self.path, Url) else 0
-        return stat_of(self.path / "convicted").modified_s + rounding_s
+        return stat_of(self.path / "convicted").modified_s
 
     def note_convicted(self, serials: Collection[str]) -> None:
         try:
@@ -133,11 +132,11 @@ class Cases(Attempts):
             with contextlib.suppress(OSError):
                 delete_file(path)
 
-    def evidence_path(self, claim: Claim) -> Place:
+    def evidence_path(self, claim: Claim) -> Path:
         """Where a PyTorch job may keep the call that an open claim is about."""
         return self._claim_path(claim).with_suffix(".call")
 
-    def convicted_call_path(self, work: Work) -> Place:
+    def convicted_call_path(self, work: Work) -> Path:
         """Where a PyTorch job keeps a call that a chip was convicted for. `export` looks there."""
         return self.path / "evidence" / f"{work.attempt}-{work.step}-{work.inputs}.call"
 
@@ -178,7 +177,7 @@ class Cases(Attempts):
         if serials != self.convicted():
             write_checked(self.path / "convicted", joined(serials))
 
-    def _claim_path(self, claim: Claim) -> Place:
+    def _claim_path(self, claim: Claim) -> Path:
         """A claim of another format has another name, and so is never reopened."""
         name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import re
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 from typing import Any
 
 from replayaudit.evidence_pb2 import (
@@ -21,7 +22,6 @@ from replayaudit.record.files import (
     write_file,
 )
 from replayaudit.record.folder.identity import Identity
-from replayaudit.storage import Place
 
 #: Earlier releases take a note only with this start of a suffix. internal/notes has it too.
 _AGAIN, _OF = "-open-again", "-open-of-"
@@ -116,7 +116,7 @@ class Doubts(Identity):
         except OSError as error:
             log.warning("only the service will know which checkpoints are withdrawn: %s", error)
 
-    def _notes(self, kind: str) -> dict[Place, str]:
+    def _notes(self, kind: str) -> dict[Path, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
         notes = {each: each.name for each in files_in(self.path / kind)}
         for proof in files_in(self.path, "attempt-*-verified*") if kind == "withdrawn" else ():

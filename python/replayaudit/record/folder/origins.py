@@ -7,6 +7,7 @@ import logging
 import os
 import re
 import stat
+from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -20,7 +21,6 @@ from replayaudit.record.files import (
     files_in,
     is_file,
     make_folder,
-    on_disk,
     read_checked,
     read_file,
     read_if_there,
@@ -31,13 +31,12 @@ from replayaudit.record.files import (
 )
 from replayaudit.record.folder.identity import Identity
 from replayaudit.record.folder.lineages import attempts_of, led_to
-from replayaudit.storage import Place, place_of
 
 log = logging.getLogger("replayaudit")
 
 
 class Origins(Identity):
-    def pin_clean_copy(self, path: Place) -> None:
+    def pin_clean_copy(self, path: Path) -> None:
         """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
 
         This run needs it for its first proof, and for a restart until it has its own checkpoints.
@@ -58,16 +57,16 @@ class Origins(Identity):
         try:
             heir = filter(None, (os.fsencode(str(self.path)), self.full_name().encode()))
             pin = ".".join((name, *(digest(each).hex() for each in heir), "pin"))
-            self._leave_pin(place_of(origin.folder) / "begun-from" / pin)
+            self._leave_pin(Path(origin.folder) / "begun-from" / pin)
         except OSError as error:
             log.warning(
                 "the run in %s may delete what this one begins from: %s", origin.folder, error
             )
 
-    def _leave_pin(self, pin: Place) -> None:
+    def _leave_pin(self, pin: Path) -> None:
         """The other run may be another user's, and prunes nothing unless it can list its pins."""
         with contextlib.suppress(OSError):  # It is there already, or the storage has no modes.
-            (pins := on_disk(pin.parent)).mkdir()
+            (pins := pin.parent).mkdir()
             pins.chmod(stat.S_IMODE(pins.parent.stat().st_mode) | 0o055)
         write_file(pin, os.fsencode(str(self.path)))
 
@@ -145,14 +144,14 @@ class Origins(Identity):
         last = max((each.at for each in led), key=lambda at: (at.attempt, at.step), default=None)
         return [each for each in led if each.at == last]
 
-    def origin(self) -> tuple[int, Place] | None:
+    def origin(self) -> tuple[int, Path] | None:
         """The step and path of the unaudited checkpoint that the run began from, if it did."""
         with contextlib.suppress(FileNotFoundError, ValueError):
             step, path = read_file(self.path / "origin").decode().split(" ", 1)
-            return int(step), place_of(path)
+            return int(step), Path(path)
         return None
 
-    def note_origin(self, step: int, path: Place | None) -> None:
+    def note_origin(self, step: int, path: Path | None) -> None:
         write_file(self.path / "origin", f"{step} {path}".encode())
 
     def origin_report(self) -> Report:

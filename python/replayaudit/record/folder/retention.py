@@ -5,6 +5,7 @@ import logging
 import os
 import threading
 from collections.abc import Collection
+from pathlib import Path
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -28,36 +29,33 @@ from replayaudit.record.files import (
     delete_folder,
     files_in,
     is_file,
-    is_link,
     is_there,
     make_folder,
     read_file,
     same_place,
-    touch,
     write_file,
 )
 from replayaudit.record.folder.cases import Cases
 from replayaudit.record.folder.lineages import attempts_of, led_to
 from replayaudit.record.folder.origins import Origins
 from replayaudit.record.folder.services import Services
-from replayaudit.storage import Place, place_of
 
 log = logging.getLogger("replayaudit")
 
 
 class Retention(Origins, Services, Cases):
-    def __init__(self, path: Place | str) -> None:
+    def __init__(self, path: Path | str) -> None:
         super().__init__(path)
-        self._unwritten_misses: set[Place] = set()
+        self._unwritten_misses: set[Path] = set()
 
-    def being_verified(self) -> Place | None:
+    def being_verified(self) -> Path | None:
         with contextlib.suppress(*ABSENT, ValueError):
-            return place_of(read_file(self.path / "verifying").decode())
+            return Path(read_file(self.path / "verifying").decode())
         return None
 
     def needs(
         self,
-        path: Place,
+        path: Path,
         saved: Lineage,
         job: Lineage,
         feedback: Feedback | None,
@@ -88,7 +86,7 @@ class Retention(Origins, Services, Cases):
             return True
 
     def _needs(
-        self, path: Place, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
+        self, path: Path, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
     ) -> bool:
         pinned = [*feedback.pinned, self.being_verified()] if feedback is not None else []
         if any(each and same_place(path, each) for each in pinned):
@@ -123,12 +121,12 @@ class Retention(Origins, Services, Cases):
 
     def note_certified(self, feedback: Feedback) -> None:
         """Tells the runs that this one began from which attempts have a certified clean state."""
-        for path in map(place_of, feedback.pinned):
+        for path in map(Path, feedback.pinned):
             with contextlib.suppress(OSError, ValueError):  # They only keep a checkpoint longer.
                 if is_there(self.path / "origins") and same_place(path.parent, self.path):
                     saved = read_lineage(path)
                     if saved.grade == Grade.clean and saved.step:
-                        touch(self._attempts / f"{saved.attempt}.certified")
+                        (self._attempts / f"{saved.attempt}.certified").touch()
 
     def has_outgrown(self, origin: Lineage, saved: Lineage) -> bool:
         """Whether a checkpoint of this run is known to replace the one that it began from."""
@@ -158,7 +156,7 @@ class Retention(Origins, Services, Cases):
         for note in files_in(self.path / "misses", "*.miss"):
             at, _, chip = note.stem.rpartition("-")
             if any(chip == digest(each).hex() for each in serials):
-                touch(note.with_name(f"{at}-named.miss"))
+                (note.with_name(f"{at}-named.miss")).touch()
                 delete_file(note)
 
     def prune(
@@ -186,7 +184,7 @@ class Retention(Origins, Services, Cases):
         """
         attempts = attempts_of(lineage)
 
-        def unrelated(path: Place) -> bool:
+        def unrelated(path: Path) -> bool:
             try:
                 other = read_lineage(path)
             except ValueError as error:  # without a manifest it was never finished
@@ -198,7 +196,7 @@ class Retention(Origins, Services, Cases):
 
     def _replaced(
         self, keep: int, feedback: Feedback | None, job: Lineage, good_step: int | None
-    ) -> list[Place]:
+    ) -> list[Path]:
         points = self.checkpoints()
         if len(points) <= keep:  # Every rank waits while the manifests are read.
             return []
@@ -213,14 +211,14 @@ class Retention(Origins, Services, Cases):
         if feedback is not None:
             spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
             spared.update(self._best_of_former_runs({p: saved[p] for p in whole}, job, feedback))
-            if not any(same_place(place_of(each).parent, self.path) for each in feedback.pinned):
+            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
                 feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
         others = (path for path in saved if path not in spared)
         return [path for path in others if not self._needs(path, saved[path], job, feedback, True)]
 
     def _best_of_former_runs(
-        self, whole: dict[Place, Lineage], job: Lineage, feedback: Feedback
-    ) -> Collection[Place]:
+        self, whole: dict[Path, Lineage], job: Lineage, feedback: Feedback
+    ) -> Collection[Path]:
         """The newest of each grade above all later pins. The pins do not reach behind a move."""
         pinned = [
             v for path, v in whole.items() if any(same_place(path, p) for p in feedback.pinned)
@@ -268,7 +266,7 @@ class Retention(Origins, Services, Cases):
         """
         path = self.checkpoint_path(*point)
         try:
-            if is_link(path) or not self.wrote(path):
+            if path.is_symlink() or not self.wrote(path):
                 return None
             saved = read_lineage(path)
         except ValueError as error:
@@ -284,14 +282,14 @@ class Retention(Origins, Services, Cases):
         return saved
 
 
-def _heir_needs(origin: Lineage, pin: Place) -> bool:
+def _heir_needs(origin: Lineage, pin: Path) -> bool:
     """Whether the run that left a pin is not known to have a clean checkpoint of its own since.
 
     A manifest says `clean` even if its run is halted, had too few hosts for a certificate, or lost
     its evidence.
     """
     with contextlib.suppress(OSError, ValueError):
-        place = place_of(os.fsdecode(read_file(pin)))
+        place = Path(os.fsdecode(read_file(pin)))
         if not is_there(place / "attempts"):  # To open a run's folder would create it.
             return True
         heir, (_, _, *name, _) = Retention(place), pin.name.split(".")
@@ -306,7 +304,7 @@ def _point(at: Lineage | Point) -> tuple[int, int]:
     return at.attempt, at.step
 
 
-def _delete(path: Place) -> None:
+def _delete(path: Path) -> None:
     """Deletes a checkpoint. One with thousands of files is deleted in the background."""
 
     def delete_the_rest() -> None:

@@ -20,6 +20,7 @@ import re
 import sys
 from collections import ChainMap
 from collections.abc import Iterator
+from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -27,8 +28,6 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
-from replayaudit.storage import Place
-from replayaudit.torch.checkpoint.ownership import place_meant
 from replayaudit.torch.imports import after_import
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.lookback.posing import pose
@@ -132,9 +131,9 @@ def unaudited() -> Iterator[None]:
         _trials.pop()
 
 
-def with_defaults(options: dict[str, Any], output: Place | str) -> dict[str, Any]:
+def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
     """Adds the options of `install`, and a `run` and `folder` based on the `output` folder."""
-    output = place_meant(output)
+    output = Path(output)
     name = re.sub(r"[^A-Za-z0-9._-]", "-", output.absolute().name).lstrip("._-")
     run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
     folder = os.environ.get("REPLAYAUDIT_FOLDER") or output / "replayaudit"

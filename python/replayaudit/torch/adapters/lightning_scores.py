@@ -10,13 +10,13 @@ import functools
 import json
 import math
 from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
 
 import torch
 
 from replayaudit.record.files import read_file, write_file
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint.foreign import sidecar_folder
 
 #: Under this key a checkpoint has `Scores.record`.
@@ -75,7 +75,7 @@ class Scores:
         mine = [(*score, partial) for score, partial in self._ranked.items()]
         return {KEY: json.dumps({"since": self._since, "ranks": self._gathered(mine)})}
 
-    def take_notes(self, start: Place) -> None:
+    def take_notes(self, start: Path) -> None:
         """Reads what the proof before has left with its copy."""
         with contextlib.suppress(FileNotFoundError, ValueError):
             ranks = json.loads(read_file(sidecar_folder(start) / _FILE))
@@ -88,7 +88,7 @@ class Scores:
         newest = {each.saver: each.step for each in scores}
         self._notes = self._gathered([each for each in scores if each.step == newest[each.saver]])
 
-    def leave_notes(self, copy: Place) -> None:
+    def leave_notes(self, copy: Path) -> None:
         write_file(sidecar_folder(copy) / _FILE, json.dumps(self._notes).encode())
 
     def remainder(self) -> dict[str, Any]:

@@ -21,8 +21,7 @@ import torch.distributed as dist
 from torch import nn
 
 from replayaudit.record import checkpoint
-from replayaudit.record.files import write_file
-from replayaudit.storage import name_within
+from replayaudit.record.files import name_within, write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import keeping

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -15,12 +16,11 @@ from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
 from replayaudit.manager import StoppedError
-from replayaudit.storage import Place
+from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.ownership import place_meant
 from replayaudit.torch.kernels.operator import is_deterministic
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state.formats import Distributed
@@ -60,7 +60,6 @@ class AuditedTitan(Framework):
 
     may_end_unannounced = False
     verifiable, reads_in_background, saves_random_state = True, True, False
-    uses_stores = True
     compared_files = ".metadata", "*.distcp"
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
@@ -112,7 +111,7 @@ class AuditedTitan(Framework):
         states = self._checkpointer._flattened_model_states_sd()
         return {k: v.state_dict() if hasattr(v, "state_dict") else v for k, v in states.items()}
 
-    def read(self, path: Place, rank: int) -> Mapping[str, Any]:
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         return Distributed(path)
 
     def plan(self) -> Plan:
@@ -120,8 +119,8 @@ class AuditedTitan(Framework):
         training = self._config.training
         return Plan(options={n: getattr(training, n) for n in (*sizes, "max_context_length")})
 
-    def saves_in(self) -> list[Place]:
-        return [place_meant(self._checkpointer.folder)] if self._checkpointer else []
+    def saves_in(self) -> list[Path]:
+        return [Path(self._checkpointer.folder)] if self._checkpointer else []
 
     def rescue(self) -> None:
         checkpointer = self._checkpointer
@@ -165,10 +164,10 @@ class AuditedTitan(Framework):
         if not checkpointer:
             return ""
         whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
-        return self.objection_to(folder=checkpointer.folder, initial_load_path=whole)
+        return url_among(folder=checkpointer.folder, initial_load_path=whole)
 
-    def _path(self, step: int) -> Place:
-        return place_meant(self._checkpointer._create_checkpoint_id(step))
+    def _path(self, step: int) -> Path:
+        return Path(self._checkpointer._create_checkpoint_id(step))
 
     def load_checkpoint(self, load: Callable[[], bool]) -> bool:
         engine, checkpointer = self._engine, self._checkpointer
@@ -190,7 +189,7 @@ class AuditedTitan(Framework):
         asked = checkpointer._find_load_step() if newest else asked
         initial = checkpointer.initial_load_path
         whole = (
-            place_meant(initial).resolve()
+            Path(initial).resolve()
             if initial and not checkpointer.initial_load_model_only
             else None
         )
@@ -273,10 +272,7 @@ class AuditedTitan(Framework):
             delete_later(path)
         elif self.audit.protects(path):
             return
-        elif (
-            self._checkpointer._parse_step(place_meant(path).name)
-            > self._engine.num_completed_steps
-        ):
+        elif self._checkpointer._parse_step(Path(path).name) > self._engine.num_completed_steps:
             filesystem.rmtree(path)  # This job may write there before the thread has got to it.
         else:
             delete_later(path)

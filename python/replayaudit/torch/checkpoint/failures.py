@@ -11,6 +11,7 @@ import logging
 import os
 import time
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import TypeVar
 
 from replayaudit.digest import digest
@@ -19,7 +20,6 @@ from replayaudit.group.world import World
 from replayaudit.record.files import delete_file, make_folder, write_file
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import WitnessPool
-from replayaudit.storage import Place
 
 #: The job stops once the checkpoints of this many steps in a row have failed. Without a suspect it
 #: is more patient, since a full disk may be cleared, and a stop loses all the work that is unsaved.
@@ -93,7 +93,7 @@ def gather(world: World, mine: Iterable[int]) -> list[int]:
     return list(json.loads(world.side_channel.all_reduce(listed, union)))
 
 
-def note_failed(world: World, lineage: Lineage, path: Place | None, again: bool = False) -> None:
+def note_failed(world: World, lineage: Lineage, path: Path | None, again: bool = False) -> None:
     """Notes that a framework's save at `path` is incomplete or wrong. None takes that back.
 
     Its step log is written first, and would otherwise stand for a good checkpoint. It still does if
@@ -109,5 +109,5 @@ def note_failed(world: World, lineage: Lineage, path: Place | None, again: bool 
             delete_file(note)
 
 
-def failure_note(world: World, point: tuple[int, int]) -> Place:
+def failure_note(world: World, point: tuple[int, int]) -> Path:
     return world.folder.path / "failed-saves" / world.folder.checkpoint_path(*point).name

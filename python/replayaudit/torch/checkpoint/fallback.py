@@ -4,13 +4,13 @@ import contextlib
 import logging
 import shlex
 from collections.abc import Callable
+from pathlib import Path
 
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import delete_file
 from replayaudit.settings import FROM_SCRATCH
-from replayaudit.storage import Place, place_of
 from replayaudit.torch.preflight import refuse
 
 _ASK = "; ask `replayaudit resume` for another"
@@ -24,10 +24,10 @@ log = logging.getLogger("replayaudit")
 
 def first_undamaged(
     world: World,
-    choose: Callable[[], Place | None],
-    find_damage: Callable[[Place], str],
-    notes_of: Callable[[Place], Place] = place_of,
-) -> Place | None:
+    choose: Callable[[], Path | None],
+    find_damage: Callable[[Path], str],
+    notes_of: Callable[[Path], Path] = Path,
+) -> Path | None:
     """Asks `choose` until it gives a checkpoint without damage, or none. All ranks call it.
 
     `find_damage` marks what it finds, in the folder that `notes_of` gives, so that `choose` passes
@@ -60,7 +60,7 @@ def with_way_on(world: World, problem: str) -> str:
     return problem.replace(_ASK, f". {how_to_get_another(world)}, in place of any `resume` option")
 
 
-def _unmark(world: World, notes: Place) -> None:
+def _unmark(world: World, notes: Path) -> None:
     try:
         if world.rank == 0:
             delete_file(notes / checkpoint.DAMAGED)

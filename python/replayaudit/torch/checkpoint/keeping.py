@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 
 import xxhash
 
@@ -26,23 +27,21 @@ from replayaudit.group import rendezvous, reporting
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import (
+    delete_file,
     delete_folder,
-    entries_in,
     files_in,
     is_file,
     is_folder,
-    is_link,
+    is_there,
     make_folder,
     same_place,
     stat_of,
-    touch,
 )
-from replayaudit.storage import Place, Url, place_of
 from replayaudit.torch.checkpoint import foreign, moving, outage, ownership
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
-from replayaudit.torch.preflight import SetupError, refuse
+from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.settings import TorchSettings
 
@@ -58,7 +57,7 @@ log = logging.getLogger("replayaudit")
 class _Good:
     """A checkpoint that this job wrote or loaded, and knows no fault of."""
 
-    path: Place
+    path: Path
     #: Its lineage, and where it goes if it is moved aside. See `Keeper._describe`.
     aside: Report
 
@@ -78,13 +77,13 @@ class Keeper:
         self._good: list[_Good] = []
         self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
-        self._moved_at: dict[Place, tuple[int, int]] = {}
+        self._moved_at: dict[Path, tuple[int, int]] = {}
 
     @property
-    def newest(self) -> Place | None:
+    def newest(self) -> Path | None:
         return self._good[-1].path if self._good else None
 
-    def note_good(self, world: World, path: Place) -> None:
+    def note_good(self, world: World, path: Path) -> None:
         """All ranks call it, for a checkpoint that was read back intact or was loaded.
 
         The thread that read it back may do so, with its own `world`.
@@ -97,14 +96,14 @@ class Keeper:
             if not self.has_stopped:
                 outage.note(self._world, self._settings, path)
 
-    def origin(self) -> tuple[int, Place] | None:
+    def origin(self) -> tuple[int, Path] | None:
         """The step and present place of the checkpoint that the run began from, if any."""
         noted = self._world.folder.origin()
-        if noted and moving.has_arrived(aside := self._origin_aside(noted[1])):
+        if noted and is_there(aside := self._origin_aside(noted[1])):
             return noted[0], aside
         return noted
 
-    def certify_origin(self, path: Place) -> None:
+    def certify_origin(self, path: Path) -> None:
         """Has the checkpoint that the run begins from offered. All ranks call it, before step 1.
 
         It may be read-only or another run's, so nothing is written into it. It counts as an attempt
@@ -131,14 +130,14 @@ class Keeper:
         self._report(report, together=True)
         self.note_good(world, path)
 
-    def protects(self, path: Place) -> bool:
+    def protects(self, path: Path) -> bool:
         """Whether a checkpoint may still be needed. Any rank may ask alone."""
         try:
             return self._is_origin(path) or self._is_needed(path)
         except (OSError, ValueError):  # Nobody knows what it holds.
             return True
 
-    def _is_needed(self, path: Place) -> bool:
+    def _is_needed(self, path: Path) -> bool:
         world = self._world
         if self._honour_pin and any(path == each.path for each in self._good):
             return True
@@ -167,13 +166,13 @@ class Keeper:
         waits = (expected and not self._report_only) or saved.attempt < world.first_attempt
         return world.folder.needs(path, saved, world.lineage, feedback, waits)
 
-    def make_room(self, path: Place, together: bool) -> None:
+    def make_room(self, path: Path, together: bool) -> None:
         """Moves a good checkpoint away from `path`, where the framework is about to write.
 
         Unless all ranks are known to call it `together`, it uses no collective. A rank may then
         come after the move, and reports the new place from memory. Raises OSError if it cannot.
         """
-        world = self._world
+        world, problem = self._world, ""
         remembered = [each for each in self._good if each.path == path]
         if together:
             aside = self._agreed(world, path)
@@ -183,32 +182,35 @@ class Keeper:
             with self._changing_good:
                 self._good = [each for each in self._good if each.path != path]
             return
-        kept = place_of(aside.checkpoint.path)
+        kept = Path(aside.checkpoint.path)
         if not together:
             if aside.checkpoint.files and not (self._report_apart(aside) or self._report_only):
                 raise TimeoutError(f"only some ranks are saving, so {path} is left as it is")
-            self._move_apart(path, kept)
+            # All ranks may write into a folder, so whichever comes first moves it.
+            if world.rank == 0 or is_folder(path):
+                moving.move(path, kept, self._report_only)
         else:
             self._report(aside, together=True)
             world.side_channel.barrier()
             try:
-                moving.move(path, kept, self._report_only, team=world)
+                if world.rank == 0:
+                    moving.move(path, kept, self._report_only)
             except OSError as error:
                 problem = f"{path} may still be needed, and cannot be moved aside: {error}"
-                raise SetupError(problem) from error
+            refuse(world, problem)
         if world.rank == 0 and kept.parent.name.startswith("before-"):
             log.warning("replayaudit: %s has no grade; it is in %s until you delete it", path, kept)
         for each in remembered:
             each.path = kept
         self._moved_at[kept] = _point(world.lineage)
 
-    def prune(self, beside: Place) -> None:
+    def prune(self, beside: Path) -> None:
         """Deletes the copies, moved aside next to this checkpoint, that are no longer needed.
 
         The last one to be moved stays, in case the checkpoint that replaced it is lost.
         """
         last = next(reversed(self._moved_at), None)
-        folders: list[Place] = []
+        folders: list[Path] = []
         with contextlib.suppress(OSError):
             folders = files_in(beside.parent / PREVIOUS, "step-*-*")
         for folder in folders:
@@ -222,23 +224,9 @@ class Keeper:
                     self._moved_at.pop(kept, None)
                 _delete_if_empty(folder)
 
-    def _move_apart(self, path: Place, kept: Place) -> None:
-        """All ranks may write into a folder, so none may go on before it has moved."""
-        world, is_shared = self._world, is_folder(path)
-        if not (is_shared and isinstance(path, Url)):
-            if world.rank == 0 or is_shared:  # Whichever comes first renames it.
-                moving.move(path, kept, self._report_only)
-            return
-        done = self._marks(f"{kept.parent.name}-{kept.name}") / "moved"
-        if world.rank == 0:
-            moving.move(path, kept)
-            touch(done)
-        elif not _comes_true(partial(is_file, done), self._settings.deadline_s):
-            raise TimeoutError(f"rank 0 has not moved {path} aside, so nothing is written there")
-
     def _report_apart(self, aside: Report) -> bool:
         """Reports a new place without collectives. Returns whether enough hosts have done so."""
-        name = place_of(aside.checkpoint.path).parent.name
+        name = Path(aside.checkpoint.path).parent.name
         # A report that no other host backs would stay in the spool.
         if not self._meet(f"{name}-begun"):
             return False
@@ -249,22 +237,22 @@ class Keeper:
         """Waits for as many hosts as a certificate needs, by marks in the run's folder."""
         world, marks = self._world, self._marks(name)
         if world.rank in world.roster.reporters:
-            touch(marks / str(world.rank))
+            (marks / str(world.rank)).touch()
         hosts = min(reporting.HOSTS_TO_CERTIFY, world.roster.host_count)
         return _comes_true(lambda: len(files_in(marks)) >= hosts, WAIT_FOR_HOSTS_S)
 
-    def _marks(self, name: str) -> Place:
+    def _marks(self, name: str) -> Path:
         marks = self._world.folder.path / "moves" / f"{self._world.first_attempt}-{name}"
         make_folder(marks, parents=True)
         return marks
 
-    def _agreed(self, world: World, path: Place) -> Report:
+    def _agreed(self, world: World, path: Path) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
         describe = partial(persistently, partial(self._describe, path))
         seen = foreign.as_rank_0_sees(world, lambda: describe().SerializeToString().hex())
         return Report.FromString(bytes.fromhex(seen))
 
-    def _describe(self, path: Place) -> Report:
+    def _describe(self, path: Path) -> Report:
         """Says where the checkpoint at `path` would be kept. It is empty if it is not worth that.
 
         There is a lineage only if the checkpoint is this run's, and files only if the service could
@@ -277,7 +265,7 @@ class Keeper:
         elif self._is_unknown(path):
             name = f"before-{foreign.run_of(world)[:12]}-{world.first_attempt}"
             kept = path.parent / PREVIOUS / name / path.name
-            is_done = moving.has_arrived(kept)
+            is_done = is_there(kept)
             return Report() if is_done else Report(checkpoint=Checkpoint(path=str(kept)))
         else:
             if (text := ownership.manifest_text(notes)) is None:
@@ -315,35 +303,35 @@ class Keeper:
         had = then.arguments.other_settings(self.arguments) or len(then.serials) != world.group.size
         return bool(had) and name not in finished_copies(world.folder.path)
 
-    def _was_moved_from_its_verifier(self, path: Place, saved: Lineage) -> bool:
+    def _was_moved_from_its_verifier(self, path: Path, saved: Lineage) -> bool:
         folder = self._world.folder
         proofs = f"{folder.checkpoint_path(*_point(saved)).name}-verified*"
         is_target = folder.being_verified() == path.parents[2] / path.name
         return is_target and bool(files_in(folder.path, proofs))
 
-    def _is_unknown(self, path: Place) -> bool:
+    def _is_unknown(self, path: Path) -> bool:
         """Whether it holds files from before this job that no manifest accounts for."""
         with contextlib.suppress(ValueError):
             if self._predates(path, 0 if self.has_stopped else self._world.first_attempt):
                 return not (ownership.is_audited(path) and all(ownership.written(path).values()))
         return False
 
-    def _predates(self, path: Place, attempt: int, which: Callable[..., int] = min) -> bool:
+    def _predates(self, path: Path, attempt: int, which: Callable[..., int] = min) -> bool:
         """Whether its oldest or newest file was written before an attempt. 0 is yet to begin."""
         times = [each.written_ns for each in ownership.stamps(path).values()]
-        if is_link(path) or not times:
+        if path.is_symlink() or not times:
             return False
         began = self._world.folder.path / "attempts" / str(attempt)
         return not attempt or which(times) < stat_of(began).modified_ns
 
-    def _is_origin(self, path: Place) -> bool:
+    def _is_origin(self, path: Path) -> bool:
         if not ((origin := self.origin()) and same_place(path, origin[1])):
             return False
         with contextlib.suppress(ValueError):  # If it was deleted, its name may be in use again.
             return ownership.manifest_of(path).get("run") != foreign.run_of(self._world)
         return True
 
-    def _origin_aside(self, path: Place) -> Place:
+    def _origin_aside(self, path: Path) -> Path:
         return path.parent / PREVIOUS / f"origin-{foreign.run_of(self._world)[:12]}" / path.name
 
     def _report(self, report: Report, together: bool) -> None:
@@ -359,7 +347,7 @@ class Keeper:
             (reporting.report_checkpoint if together else reporting.report_alone)(world, saved)
 
 
-def hash_origin(world: World, path: Place, earlier: Iterable[File] = ()) -> list[File]:
+def hash_origin(world: World, path: Path, earlier: Iterable[File] = ()) -> list[File]:
     """Hashes a checkpoint that a run begins from. All ranks call it.
 
     Raises SetupError if it differs from its manifest, or from this run's `earlier` hashes.
@@ -371,7 +359,7 @@ def hash_origin(world: World, path: Place, earlier: Iterable[File] = ()) -> list
     return files
 
 
-def _change_in(origin: Place, files: list[File], earlier: Iterable[File]) -> str:
+def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
     """Says how a run's origin differs from what this run, or the one that wrote it, has hashed."""
     now, notes = {each.name: each.digest for each in files}, foreign.sidecar_folder(origin)
     for each in earlier:
@@ -386,23 +374,21 @@ def _change_in(origin: Place, files: list[File], earlier: Iterable[File]) -> str
     return ""
 
 
-def _delete(kept: Place) -> None:
+def _delete(kept: Path) -> None:
     """Deletes what an audited save wrote, and the audit's notes on that."""
     files, notes = ownership.written(kept), foreign.sidecar_folder(kept)
-    moving.delete_files(list(filter(files.get, files)))
+    for file in filter(files.get, files):
+        delete_file(file)
     foreign.forget(kept)  # last, so that the next job can finish this
     if notes.suffix == ".audit":
         delete_folder(notes)
 
 
-def _delete_if_empty(folder: Place) -> None:
+def _delete_if_empty(folder: Path) -> None:
     """The script's own files stay."""
-    if not isinstance(folder, Url):
-        for each, _, _ in os.walk(folder, topdown=False):
-            with contextlib.suppress(OSError):
-                os.rmdir(each)
-    elif not entries_in(folder, deep=True):
-        delete_folder(folder)
+    for each, _, _ in os.walk(folder, topdown=False):
+        with contextlib.suppress(OSError):
+            os.rmdir(each)
 
 
 def _comes_true(condition: Callable[[], bool], within_s: float) -> bool:

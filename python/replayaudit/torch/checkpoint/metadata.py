@@ -26,11 +26,9 @@ from torch.distributed.checkpoint.metadata import (
     TensorStorageMetadata,
 )
 
-from replayaudit.group.patterns import BLOCK_RANKS, from_block
+from replayaudit.group.patterns import from_block
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.checkpoint import DamageError
-from replayaudit.record.files import read_file, writing
-from replayaudit.storage import Place, Url
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.shards import Record, file_name
 from replayaudit.torch.internals import StorageInfo
@@ -96,24 +94,21 @@ def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[R
     return b"".join(code)
 
 
-def create(folder: Place, slots: Slots) -> None:
+def create(folder: Path, slots: Slots) -> None:
     """Gives the file its size, in place of any older one's, before any other rank opens it.
 
     On shared storage, hosts that make a file together can fail, or remember different sizes.
     """
-    if isinstance(folder, Path):
-        with open(folder / NAME, "wb") as file:
-            file.truncate(slots.start(slots.ranks))
+    with open(folder / NAME, "wb") as file:
+        file.truncate(slots.start(slots.ranks))
 
 
-def write(folder: Place, slots: Slots, channel: SideChannel, mine: bytes) -> None:
+def write(folder: Path, slots: Slots, channel: SideChannel, mine: bytes) -> None:
     """Writes every rank's slot. All ranks call it, and then wait for each other.
 
     A file system lets the writers of one file in by turns, so one rank writes for each block.
     """
-    block = b"".join(from_block(channel, slots.fill(channel.rank, mine), BLOCK_RANKS))
-    if isinstance(folder, Url):
-        return _upload(folder / NAME, channel, block)
+    block = b"".join(from_block(channel, slots.fill(channel.rank, mine)))
 
     def write_block() -> None:
         with open(folder / NAME, "r+b") as file:
@@ -126,30 +121,16 @@ def write(folder: Place, slots: Slots, channel: SideChannel, mine: bytes) -> Non
         persistently(write_block)
 
 
-def _upload(url: Url, channel: SideChannel, block: bytes) -> None:
-    """An object has one writer. So rank 0 passes each block on to the store as it fetches it."""
-    key = f"metadata/{channel.rounds}"
-
-    def upload() -> None:
-        with writing(url) as file:
-            file.write(block)
-            for first in range(BLOCK_RANKS, channel.size, BLOCK_RANKS):
-                file.write(channel.fetch(first, key))
-                channel.hang_up()
-
-    if channel.rank == 0:
-        persistently(upload)
-    elif block:
-        channel.post(key, block)
-
-
-def check(folder: Place, slots: Slots, rank: int, length: int, digest: str) -> bytes:
+def check(folder: Path, slots: Slots, rank: int, length: int, digest: str) -> bytes:
     """Reads one slot. Returns its entries, or raises DamageError."""
-    start, is_last = slots.start(rank), rank == slots.ranks - 1
-    # One more byte shows a file that is too long.
-    slot = read_file(folder / NAME, start, slots.start(rank + 1) - start + is_last)
+    with open(folder / NAME, "rb") as file:
+        file.seek(slots.start(rank))
+        slot = file.read(slots.start(rank + 1) - slots.start(rank))
+        whole = os.fstat(file.fileno()).st_size == slots.start(slots.ranks)
     found = slot[:length]
-    if xxhash.xxh3_128_hexdigest(found) != digest or slot != slots.fill(rank, found):
+    if not (
+        whole and xxhash.xxh3_128_hexdigest(found) == digest and slot == slots.fill(rank, found)
+    ):
         raise DamageError(f"{NAME} is not as it was written")
     return found
 

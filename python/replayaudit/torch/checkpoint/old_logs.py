@@ -10,11 +10,11 @@ import logging
 import re
 import threading
 from collections.abc import Collection, Iterator
+from pathlib import Path
 
 from replayaudit.group.world import World
 from replayaudit.record.files import delete_file, delete_folder, files_in
 from replayaudit.record.folder import RunFolder
-from replayaudit.storage import Place, Url, place_of
 from replayaudit.torch.checkpoint import keeping, ownership
 from replayaudit.torch.history import packs
 from replayaudit.torch.history.log_writer import KEPT_STEPS
@@ -116,9 +116,8 @@ def _needs_up_to(folder: RunFolder, name: str, later: Collection[str], oldest: i
     return 0
 
 
-def _place_from(folder: Place, name: str) -> Place:
-    place = place_of(name)
-    return place if isinstance(place, Url) or place.is_absolute() else folder / name
+def _place_from(folder: Path, name: str) -> Path:
+    return folder / name
 
 
 def _saved(folder: RunFolder) -> Iterator[str]:

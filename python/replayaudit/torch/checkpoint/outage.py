@@ -8,11 +8,11 @@ does not hold for a job that the audit has stopped, or that the service has refu
 import contextlib
 import json
 import logging
+from pathlib import Path
 
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import delete_file, read_if_there, write_file
-from replayaudit.storage import Place, place_of
 from replayaudit.torch.settings import TorchSettings
 
 _NOTE = "last-checkpoint.json"
@@ -20,7 +20,7 @@ _NOTE = "last-checkpoint.json"
 log = logging.getLogger("replayaudit")
 
 
-def note(world: World, settings: TorchSettings, path: Place | None) -> None:
+def note(world: World, settings: TorchSettings, path: Path | None) -> None:
     """Notes what the job has loaded, or what its framework has saved. None is for step 0."""
     if world.rank == 0 and not settings.verify:
         try:
@@ -41,7 +41,7 @@ def forget(world: World) -> None:
         log.warning("delete %s before you restart without the service: %s", error.filename, error)
 
 
-def last_checkpoint(world: World, settings: TorchSettings) -> Place | None:
+def last_checkpoint(world: World, settings: TorchSettings) -> Path | None:
     """The one that an unbroken job would be going on from, if the folder can tell."""
     folder = world.folder
     with contextlib.suppress(ValueError, KeyError):
@@ -50,5 +50,5 @@ def last_checkpoint(world: World, settings: TorchSettings) -> Place | None:
             return None
         since = (each for each in reversed(folder.checkpoints()) if each[0] > noted["after"])
         saved = filter(checkpoint.looks_whole, (folder.checkpoint_path(*each) for each in since))
-        return next(saved, place_of(noted["path"]) if noted["path"] else None)
+        return next(saved, Path(noted["path"]) if noted["path"] else None)
     return None

@@ -7,10 +7,9 @@ Only "no such file" means that one is absent. Any other failure to read raises O
 import contextlib
 import json
 import os
-import re
-from collections.abc import Iterator, Mapping
-from functools import partial
-from typing import Any, NamedTuple, cast
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import xxhash
 from google.protobuf import json_format
@@ -18,15 +17,11 @@ from google.protobuf import json_format
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.record import checkpoint
 from replayaudit.record.files import ABSENT, entries_in, is_file, read_file, stat_of
-from replayaudit.storage import Place, SomePlace, Url, place_of
-from replayaudit.torch.checkpoint.requests import several_at_once
 
 #: A folder beside exported weights. It holds their note, which has the form of a manifest.
 WEIGHTS_NOTE = "replayaudit-weights"
 #: Another tool's manifest may have one or two of these keys, and damage may take one from ours.
 _KEYS = {"format", "lineage", "digest", "ranks", "problem", "shards"}
-#: A framework's files are read four times, so each pass takes a quarter of the usual requests.
-_FETCHED_BYTES = 32 << 20
 
 
 class Stamp(NamedTuple):
@@ -34,17 +29,12 @@ class Stamp(NamedTuple):
     written_ns: int
 
 
-def place_meant(name: Place | str) -> Place:
-    """Where a framework reads or writes, if it is given that name. fsspec also knows s3a://."""
-    return place_of(re.sub("^s3a://", "s3://", name) if isinstance(name, str) else name)
-
-
-def sidecar_folder(path: SomePlace) -> SomePlace:
+def sidecar_folder(path: Path) -> Path:
     """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
-    return cast(SomePlace, path.with_name(path.name + ".audit")) if is_file(path) else path
+    return path.with_name(path.name + ".audit") if is_file(path) else path
 
 
-def manifest_text(notes: Place) -> bytes | None:
+def manifest_text(notes: Path) -> bytes | None:
     """The audit's manifest in this folder, damaged or not. None if there is only another tool's."""
     try:
         text = read_file(notes / checkpoint.MANIFEST)
@@ -57,12 +47,12 @@ def manifest_text(notes: Place) -> bytes | None:
     return text if isinstance(first, dict) and len(_KEYS & first.keys()) >= 3 else None
 
 
-def is_audited(path: Place) -> bool:
+def is_audited(path: Path) -> bool:
     """Whether any run's audit has left its manifest with a checkpoint."""
     return manifest_text(sidecar_folder(path)) is not None
 
 
-def manifest_of(path: Place) -> dict[str, Any]:
+def manifest_of(path: Path) -> dict[str, Any]:
     """A checkpoint's manifest, or {} if it has none. Raises ValueError if it is damaged."""
     try:
         return checkpoint.read_manifest(sidecar_folder(path)) if is_audited(path) else {}
@@ -78,7 +68,7 @@ def lineage_in(manifest: Mapping[str, Any]) -> Lineage:
     return json_format.ParseDict(manifest["lineage"], Lineage(), ignore_unknown_fields=True)
 
 
-def stamps(path: Place) -> dict[str, Stamp]:
+def stamps(path: Path) -> dict[str, Stamp]:
     """Each file of a checkpoint, by its name in a manifest."""
     found = entries_in(path, deep=True)
     with contextlib.suppress(*ABSENT):
@@ -86,7 +76,7 @@ def stamps(path: Place) -> dict[str, Stamp]:
     return {each.name: Stamp(each.size_bytes, each.modified_ns) for each in found}
 
 
-def written(path: Place) -> dict[Place, bool]:
+def written(path: Path) -> dict[Path, bool]:
     """The files of an audited save that are still there, and whether each is as that save left it.
 
     Only a file that is newer than the manifest is hashed. Raises ValueError if that is damaged.
@@ -104,20 +94,12 @@ def written(path: Place) -> dict[Place, bool]:
     return intact
 
 
-def digest_of(path: Place) -> str:
+def digest_of(path: Path) -> str:
     digest = xxhash.xxh3_128()
-    for data in _pieces_of(path):
-        digest.update(data)
-    return digest.hexdigest()
-
-
-def _pieces_of(path: Place) -> Iterator[bytes]:
-    if isinstance(path, Url):
-        starts = range(0, stat_of(path).size_bytes, _FETCHED_BYTES)
-        yield from several_at_once(lambda at: read_file(path, at, _FETCHED_BYTES), starts, 3)
-        return
     with open(path, "rb") as file:
         # Frameworks seldom sync their files. It may fail on a read-only mount.
         with contextlib.suppress(OSError):
             os.fsync(file.fileno())
-        yield from iter(partial(file.read, 1 << 20), b"")
+        while data := file.read(1 << 20):
+            digest.update(data)
+    return digest.hexdigest()

@@ -8,6 +8,7 @@ it returns, since the script then counts on it.
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import torch
 from torch.distributed.checkpoint.api import CheckpointException
@@ -15,7 +16,6 @@ from torch.distributed.checkpoint.api import CheckpointException
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.background import Background
 from replayaudit.group.world import World
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import failures, foreign, outage
 from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
@@ -46,7 +46,7 @@ class ReadBacks:
         #: Whether the settings let training go on during a read-back.
         self.may_overlap = True
 
-    def has(self, path: Place) -> bool:
+    def has(self, path: Path) -> bool:
         """Whether a save there has yet to be dealt with. A rank may ask alone."""
         return any(each.path == path for each in (*self.unwritten, *self._unread))
 
@@ -54,7 +54,7 @@ class ReadBacks:
         """Whether the last checkpoint that was read back intact is of that step."""
         return bool(self._intact and self._intact[1] == step)
 
-    def note_unfinished(self, world: World, lineage: Lineage, path: Place | None) -> None:
+    def note_unfinished(self, world: World, lineage: Lineage, path: Path | None) -> None:
         """See `failures.note_failed`. No read-back may be running on another thread."""
         failures.note_failed(world, lineage, path, self._intact == (lineage.attempt, lineage.step))
 

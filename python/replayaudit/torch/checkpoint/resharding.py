@@ -15,7 +15,7 @@ import json
 import random
 import re
 from collections.abc import Callable, Iterator
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import Any, BinaryIO
 
 import numpy as np
@@ -28,9 +28,7 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
-from replayaudit.record.files import reading
 from replayaudit.settings import FROM_SCRATCH
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import copies, shards
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.shared import DIFFERS, agree
@@ -47,12 +45,12 @@ Read = Callable[[int], tuple[dict[str, Any], str, dict[str, Any]]]
 _HELD, _CHANCE = "the tensors that it holds", "chance."
 
 
-def is_needed(world: World, path: Place) -> bool:
+def is_needed(world: World, path: Path) -> bool:
     """Whether the checkpoint is of another number of ranks. All ranks call it."""
     return bool(world.side_channel.all_reduce(b"y" * _has_other_ranks(world, path), max))
 
 
-def is_anothers_start(world: World, path: Place) -> bool:
+def is_anothers_start(world: World, path: Path) -> bool:
     """Whether it is the run's checkpoint 0, of another number of ranks.
 
     The job then begins anew and loses nothing. A proof from step 0 begins with what the script
@@ -62,7 +60,7 @@ def is_anothers_start(world: World, path: Place) -> bool:
     return bool(is_first) and _has_other_ranks(world, path)
 
 
-def _has_other_ranks(world: World, path: Place) -> bool:
+def _has_other_ranks(world: World, path: Path) -> bool:
     with contextlib.suppress(ValueError):  # Loading it says what is wrong.
         return bool(checkpoint.read_manifest(path)["ranks"] != world.group.size)
     return False
@@ -71,7 +69,7 @@ def _has_other_ranks(world: World, path: Place) -> bool:
 def load(
     world: World,
     state: State,
-    path: Place,
+    path: Path,
     read: Read,
     check_data: bool,
     unreadable: tuple[type[Exception], ...],
@@ -257,12 +255,12 @@ def _cut_anew(value: Any, weights: list[dict[str, Any]]) -> Any:
     return value | {"placed": alike[0]["placed"], "local": value["local"] | part}
 
 
-def _load_tensors(path: Place, rank: int, state: State) -> None:
+def _load_tensors(path: Path, rank: int, state: State) -> None:
     """Reads only the files that hold some of this rank's part, each in one pass."""
     listing, tensors, state.loaded_pieces = formats.read_metadata(path), state.tensors(), []
     places = listing.storage_data.items()
     files = {(i.fqn, *i.offset): path / PurePath(at.relative_path).name for i, at in places}
-    wanted: dict[Place, dict[str, Any]] = {}
+    wanted: dict[Path, dict[str, Any]] = {}
     for name, mine in copies.chunks_of(tensors, rank).items():
         entry, part, filled = listing.state_dict_metadata[name], local(tensors[name]).detach(), 0
         saved = list(entry.size), entry.properties.dtype, mine.sizes
@@ -275,7 +273,7 @@ def _load_tensors(path: Place, rank: int, state: State) -> None:
         if filled != part.numel():
             raise ValueError(f"its parts of {name} do not fit together")
     for source, pieces in wanted.items():
-        with reading(source) as file:
+        with open(source, "rb") as file:
             records = {record.key: record for record in shards.read_index(file).records}
             for name in sorted(pieces, key=lambda each: records[each].start):
                 record, (chunk, here, there) = records[name], pieces[name]

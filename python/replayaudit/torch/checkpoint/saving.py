@@ -12,6 +12,7 @@ import logging
 import pickle
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
+from pathlib import Path
 from statistics import mode
 from typing import Any, BinaryIO, NamedTuple
 
@@ -29,11 +30,9 @@ from replayaudit.record.files import (
     delete_file,
     make_folder,
     read_file,
-    reading,
     sync_folder,
     write_file,
 )
-from replayaudit.storage import Place, place_of
 from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards, staging
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
@@ -112,7 +111,7 @@ def snapshot(
     return Snapshot(plan, live, faithful, state.device, is_staged=False)
 
 
-def store(world: World, share: Snapshot, path: Place, rescue: bool) -> Written:
+def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
     """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
 
     If the files do not hold the state that was voted on, or cannot be written, it is tainted.
@@ -136,7 +135,7 @@ def store(world: World, share: Snapshot, path: Place, rescue: bool) -> Written:
     return Written(False, bool(full), miscopied, damaged)
 
 
-def _own_fault(path: Place, rank: int, share: Snapshot) -> str:
+def _own_fault(path: Path, rank: int, share: Snapshot) -> str:
     """A writer reads its own file, so that it does not answer for a faulty reader.
 
     The file ends with a hash of the bytes as they were in memory. If that fits, the storage is not
@@ -157,8 +156,8 @@ def _own_fault(path: Place, rank: int, share: Snapshot) -> str:
 
 
 def resume(
-    world: World, state: State, choose: Callable[[], Place | None], check_data: bool
-) -> Place | None:
+    world: World, state: State, choose: Callable[[], Path | None], check_data: bool
+) -> Path | None:
     """Loads the checkpoint that `choose` gives, and returns its path. All ranks call it.
 
     If it is damaged it is marked, so that `replayaudit resume` passes it over, and `choose` is
@@ -172,7 +171,7 @@ def resume(
     return path
 
 
-def load(world: World, state: State, path: Place) -> tuple[Lineage, str]:
+def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     """Loads this rank's part. Returns the lineage, and what went wrong or "". All ranks call it.
 
     The caller must then compare the state's fingerprint with the lineage's.
@@ -181,7 +180,7 @@ def load(world: World, state: State, path: Place) -> tuple[Lineage, str]:
     return (world.lineage, damage) if damage else _load(world, state, path, check_data=False)
 
 
-def read_start(world: World, device: torch.device, path: Place) -> tuple[Lineage, dict[str, Any]]:
+def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
     """Reads a checkpoint's lineage and this rank's `small_state`, and loads nothing into the job.
 
     All ranks call it. Raises SetupError if the checkpoint is damaged.
@@ -197,12 +196,12 @@ def read_start(world: World, device: torch.device, path: Place) -> tuple[Lineage
     return lineage, small_state
 
 
-def _read_small_state(path: Place, rank: int) -> bytes:
+def _read_small_state(path: Path, rank: int) -> bytes:
     """A rank's pickle. The file was hashed in an earlier reading, and this one may differ.
 
     The tensors need no such check, as the first tally compares the whole state with the lineage.
     """
-    with reading(path / shards.file_name(rank)) as file:
+    with open(path / shards.file_name(rank), "rb") as file:
         record = shards.read_index(file).records[0]
         blob = shards.read(file, record)
     if _steady_fingerprint(blob) != record.fingerprint:
@@ -295,7 +294,7 @@ def _unpack(blob: bytes, device: torch.device) -> Any:
     return formats.load(io.BytesIO(blob), map_location=here)
 
 
-def _write(world: World, path: Place, share: Snapshot) -> tuple[bytes, list[OSError]]:
+def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSError]]:
     """Writes this rank's files. Returns the manifest, and the errors met. All ranks call it.
 
     A failure raises nothing, since reading back will show it.
@@ -341,7 +340,7 @@ def _write(world: World, path: Place, share: Snapshot) -> tuple[bytes, list[OSEr
 
 
 @contextlib.contextmanager
-def _warn_if_unwritable(path: Place, errors: list[OSError]) -> Iterator[None]:
+def _warn_if_unwritable(path: Path, errors: list[OSError]) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -349,7 +348,7 @@ def _warn_if_unwritable(path: Place, errors: list[OSError]) -> Iterator[None]:
         errors.append(error)
 
 
-def _read_back(world: World, share: Snapshot, path: Place, manifest: bytes) -> list[File]:
+def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> list[File]:
     """Each rank checks what a rank on another host wrote. Returns the files to report.
 
     For a small checkpoint those are all files, so that the service can recheck them later. For a
@@ -388,7 +387,7 @@ def _read_back(world: World, share: Snapshot, path: Place, manifest: bytes) -> l
     return list(Checkpoint.FromString(listed).files)
 
 
-def _scan(path: Place, device: torch.device) -> tuple[shards.Checked, list[Record]]:
+def _scan(path: Path, device: torch.device) -> tuple[shards.Checked, list[Record]]:
     """Hashes a rank's file and fingerprints its tensors, in one pass. Raises DamageError.
 
     It also returns the records that it did not find to hold the verified values.
@@ -404,11 +403,11 @@ def _scan(path: Place, device: torch.device) -> tuple[shards.Checked, list[Recor
     return checked, [e for e in checked.contents.records if found.get(e.key) != e.fingerprint]
 
 
-def _match_when_read_again(path: Place, records: list[Record], device: torch.device) -> bool:
+def _match_when_read_again(path: Path, records: list[Record], device: torch.device) -> bool:
     """This rank may have read or fingerprinted right bytes wrongly."""
     for _ in range(TRIES - 1):
         if records:
-            with reading(path) as file:
+            with open(path, "rb") as file:
                 found = resolved([_fingerprint_in(file, record, device) for record in records])
             records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
     return not records
@@ -420,7 +419,7 @@ def _fingerprint_in(file: BinaryIO, record: Record, device: torch.device) -> Fin
         return staging.fingerprint_on(values.device if record.on_cpu else device, values)
 
 
-def _hashed(path: Place) -> File:
+def _hashed(path: Path) -> File:
     try:
         data = persistently(partial(read_file, path))
     except OSError:
@@ -443,7 +442,7 @@ def _slots(manifest: dict[str, Any]) -> Slots:
     return Slots(manifest["ranks"], *manifest["slots"])
 
 
-def _find_damage(world: World, path: Place) -> str:
+def _find_damage(world: World, path: Path) -> str:
     """Hashes a checkpoint before it is loaded, some of its files on each rank. All ranks call it.
 
     Damage that a second host sees in the same file is marked in the folder, and described on every
@@ -488,7 +487,7 @@ def _share(world: World, manifest: dict[str, Any], rank: int) -> range:
     return range(rank, manifest["ranks"], world.group.size)
 
 
-def _check_file(world: World, path: Place, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
+def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
     """Returns the sum of the digests of a rank's share, or else its damage. All ranks call it."""
     digests, damage, trouble = 0, "", ""
     try:
@@ -497,7 +496,7 @@ def _check_file(world: World, path: Place, manifest: dict[str, Any], rank: int) 
             digests += draw(writer, checked.digest)
             metadata.check(path, _slots(manifest), writer, *checked.contents.entries)
     except FileNotFoundError as error:
-        damage = f"{world.chip.name} found that {place_of(str(error.filename)).name} is missing"
+        damage = f"{world.chip.name} found that {Path(str(error.filename)).name} is missing"
     except checkpoint.DamageError as error:
         damage = f"{world.chip.name} found that {error}"
     except _UNREADABLE as error:
@@ -506,7 +505,7 @@ def _check_file(world: World, path: Place, manifest: dict[str, Any], rank: int) 
     return "" if damage else str(digests % PRIME), damage
 
 
-def _load(world: World, state: State, path: Place, check_data: bool) -> tuple[Lineage, str]:
+def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lineage, str]:
     def read(rank: int) -> Any:
         return _unpack(_read_small_state(path, rank), state.device)
 
@@ -524,7 +523,7 @@ def _load(world: World, state: State, path: Place, check_data: bool) -> tuple[Li
         return world.lineage, str(checkpoint.unusable(path, error))
 
 
-def _load_tensors(path: Place, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
+def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
     if unknown := tensors.keys() ^ sources.keys():
         raise ValueError(f"it and this job do not both have {min(unknown)}")
     wanted: dict[int, dict[str, Tensor]] = {}
@@ -535,7 +534,7 @@ def _load_tensors(path: Place, rank: int, tensors: dict[str, Tensor], sources: A
         if (part := local(tensors[name])).numel():
             wanted.setdefault(writer, {})[name if shared else f"rank.{rank}.{name}"] = part
     for writer, parts in wanted.items():
-        with reading(path / shards.file_name(writer)) as file:
+        with open(path / shards.file_name(writer), "rb") as file:
             records = {record.key: record for record in shards.read_index(file).records}
             for key in sorted(parts, key=lambda each: records[each].start):
                 values, part = shards.read(file, records[key]), parts[key]

@@ -6,11 +6,11 @@ Then come an index of them in JSON, the index's length, and a hash of all that g
 
 import contextlib
 import ctypes
-import io
 import itertools
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, cast
 
 import torch
@@ -18,10 +18,8 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
-from replayaudit.record.files import reading, writing
-from replayaudit.storage import Place, Url
 from replayaudit.torch.internals.unpickling import without_crcs
-from replayaudit.torch.state.formats import at_hand, load_part
+from replayaudit.torch.state.formats import load_part
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 #: The disk is told to begin on each so many bytes, and so works while the next are hashed.
@@ -61,7 +59,7 @@ def file_name(rank: int) -> str:
 
 
 def write(
-    path: Place, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
+    path: Path, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
 ) -> tuple[bytes, str, int]:
     """Writes the file. Returns the result of `entries` for it, its digest, and its size.
 
@@ -84,16 +82,12 @@ def write(
 
 
 @contextlib.contextmanager
-def _creating(path: Place) -> Iterator[BinaryIO]:
-    """A disk's file needs no draft, and a rename by each rank would queue for their one folder."""
-    if isinstance(path, Url):
-        with writing(path) as file:
-            yield file
-    else:
-        with open(path, "wb") as file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
+def _creating(path: Path) -> Iterator[BinaryIO]:
+    """It needs no draft, and a rename by each rank would queue for their one folder."""
+    with open(path, "wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
 
 
 class _HashingSink:
@@ -110,7 +104,7 @@ class _HashingSink:
             for start in range(0, 0 if self._error else len(whole), _PIECE_BYTES):
                 self.digest.update(piece := whole[start : start + _PIECE_BYTES])
                 self._unsent_bytes += self._file.write(piece)
-                if self._unsent_bytes >= _PIECE_BYTES and isinstance(self._file, io.BufferedWriter):
+                if self._unsent_bytes >= _PIECE_BYTES:
                     to_the_end = ctypes.c_int64(0), ctypes.c_int64(0)
                     _sync_file_range(self._file.fileno(), *to_the_end, _SYNC_FILE_RANGE_WRITE)
                     self._unsent_bytes = 0
@@ -125,7 +119,7 @@ class _HashingSink:
             raise self._error
 
 
-def check(path: Place, look: Callable[[BinaryIO, Record], None] | None = None) -> Checked:
+def check(path: Path, look: Callable[[BinaryIO, Record], None] | None = None) -> Checked:
     """Reads all of the file in one pass. Raises DamageError if it is not as it was written.
 
     `look` may `read` each tensor on the way, and so before it is known to be undamaged.
@@ -138,12 +132,11 @@ def check(path: Place, look: Callable[[BinaryIO, Record], None] | None = None) -
             digest.update(data)
             left -= len(data)
 
-    with reading(path) as file:
+    with open(path, "rb") as file:
         end, done = file.seek(0, os.SEEK_END) - _HASH_BYTES, 0
         for record in _unchecked_records(file, end) if look else ():
-            part, start = at_hand(file, done, record.length)
-            add(part, start, record.length)
-            look and look(part, record._replace(start=start))
+            add(file, done, record.length)
+            look and look(file, record)
             done += record.length
         add(file, done, end - done)
         if (written := file.read()) != digest.digest():

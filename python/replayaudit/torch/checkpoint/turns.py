@@ -9,12 +9,12 @@ job has anything that changes only now and then, it trains on from there only by
 
 import contextlib
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from torch import Tensor
 
 from replayaudit.record import checkpoint
-from replayaudit.storage import Place
 from replayaudit.torch import internals
 from replayaudit.torch.state.objects import whole_fingerprint
 
@@ -32,7 +32,7 @@ class Left(NamedTuple):
     rare: str
 
     @classmethod
-    def of(cls, path: Place) -> "Left | None":
+    def of(cls, path: Path) -> "Left | None":
         with contextlib.suppress(
             ValueError, KeyError, TypeError
         ):  # Loading it will show any damage.
@@ -42,7 +42,7 @@ class Left(NamedTuple):
     def facts(self) -> dict[str, Any]:
         return {"left": self._asdict()}
 
-    def refusal(self, path: Place) -> str:
+    def refusal(self, path: Path) -> str:
         """Why a job must take no step from that checkpoint, or ""."""
         return self.rare and (
             f"the script left its loop in the last step of {path}, and {self.rare} may have missed "

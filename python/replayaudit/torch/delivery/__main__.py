@@ -10,7 +10,6 @@ from pathlib import Path
 
 from safetensors import SafetensorError
 
-from replayaudit.storage import place_of
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.delivery import sources, writing
 from replayaudit.torch.provenance import exports
@@ -19,13 +18,13 @@ from replayaudit.torch.provenance.description import Description
 
 def main() -> None:
     order = json.load(sys.stdin)
-    path, folder, out = place_of(order["checkpoint"]), place_of(order["folder"]), Path(order["out"])
+    path, folder, out = Path(order["checkpoint"]), Path(order["folder"]), Path(order["out"])
     try:
         if order["as_saved"]:
             model = sources.as_saved(path)
         else:
             described = Description.read(folder, order["attempt"])
-            model = sources.model_in(path, described, list(map(place_of, order["relatives"] or ())))
+            model = sources.model_in(path, described, list(map(Path, order["relatives"] or ())))
         files = writing.write(model, out)
         exports.note_delivery(out, folder, manifest := ownership.manifest_of(path))
     except (sources.UnknownLayoutError, pickle.UnpicklingError) as error:

@@ -8,11 +8,10 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path, PosixPath
 
-from safetensors.torch import load, load_file
+from safetensors.torch import load_file
 from torch import Tensor
 
 from replayaudit.record.files import files_in, is_file, read_file
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.provenance.description import Description
 from replayaudit.torch.state import formats
@@ -37,7 +36,7 @@ class Model:
 
     format: str
     #: Files to copy, each with the digest that its checkpoint's manifest has for it, if any.
-    copies: dict[str, tuple[Place, str]] = dataclasses.field(default_factory=dict)
+    copies: dict[str, tuple[Path, str]] = dataclasses.field(default_factory=dict)
     weights: Weights = dataclasses.field(default_factory=dict)
     texts: dict[str, str] = dataclasses.field(default_factory=dict)
     #: The names of the files that hold no weights, and that the grade says nothing of.
@@ -45,7 +44,7 @@ class Model:
     remarks: list[str] = dataclasses.field(default_factory=list)
 
 
-def as_saved(path: Place) -> Model:
+def as_saved(path: Path) -> Model:
     """All of the checkpoint but its manifest, which has the run's key."""
     manifest = ownership.manifest_of(path)
     if "files" in manifest:
@@ -54,7 +53,7 @@ def as_saved(path: Place) -> Model:
     return Model(AS_SAVED, {each.name: (each, "") for each in own})
 
 
-def model_in(path: Place, described: Description, relatives: Sequence[Place]) -> Model:
+def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
     """`relatives` are other checkpoints of the same training, which may have its settings."""
     manifest = ownership.manifest_of(path)
     files = manifest.get("files", {})
@@ -90,7 +89,7 @@ def model_in(path: Place, described: Description, relatives: Sequence[Place]) ->
     return model
 
 
-def _of_loop(path: Place) -> Weights:
+def _of_loop(path: Path) -> Weights:
     tensors = _tensors_in(path)
     for name in tensors:
         if name.startswith("rank.") and name.split(".")[2:3] == ["model"]:
@@ -98,19 +97,18 @@ def _of_loop(path: Place) -> Weights:
     return _within("model.", tensors)
 
 
-def _of_lightning(path: Place) -> Weights:
+def _of_lightning(path: Path) -> Weights:
     mapped = formats.read_torch(path, [PosixPath]).get("state_dict", {})
     return {name: each.clone for name, each in mapped.items() if isinstance(each, Tensor)}
 
 
-def _of_accelerate(path: Place, files: Collection[str]) -> Weights:
+def _of_accelerate(path: Path, files: Collection[str]) -> Weights:
     if any(re.match(r"(pytorch_)?model(_fsdp)?_1\b", name) for name in files):
         raise UnknownLayoutError("it holds several models")
     if f"{_TRAINERS_SHARDS}/.metadata" in files:
         return _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
     if "model.safetensors" in files:
-        file = path / "model.safetensors"
-        saved = load_file(file) if isinstance(file, Path) else load(read_file(file))
+        saved = load_file(path / "model.safetensors")
     elif whole := fnmatch.filter(files, "pytorch_model*.bin"):
         saved = formats.read_torch(path / whole[0])
     else:
@@ -118,7 +116,7 @@ def _of_accelerate(path: Place, files: Collection[str]) -> Weights:
     return {name: each.clone for name, each in saved.items() if isinstance(each, Tensor)}
 
 
-def _of_trainer(path: Place, described: Description, relatives: Sequence[Place]) -> Model:
+def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -> Model:
     """A proved copy has no settings, and a checkpoint of shards has no safetensors either."""
     files = _certified_files(path)
     own = {
@@ -145,7 +143,7 @@ def _of_trainer(path: Place, described: Description, relatives: Sequence[Place])
     return model
 
 
-def _settings_in(path: Place) -> dict[str, tuple[Place, str]]:
+def _settings_in(path: Path) -> dict[str, tuple[Path, str]]:
     """It is empty unless all are there as they were saved."""
     try:
         found = {
@@ -159,12 +157,12 @@ def _settings_in(path: Place) -> dict[str, tuple[Place, str]]:
     return found if intact else {}
 
 
-def _certified_files(path: Place) -> dict[str, tuple[Place, str]]:
+def _certified_files(path: Path) -> dict[str, tuple[Path, str]]:
     files, is_single = ownership.manifest_of(path).get("files", {}).items(), is_file(path)
     return {name: (path if is_single else path / name, each[1]) for name, each in files}
 
 
-def _tensors_in(path: Place) -> Weights:
+def _tensors_in(path: Path) -> Weights:
     """Those of a folder that `torch.distributed.checkpoint` can read, each put together whole."""
     entries, parts = formats.read_metadata(path).state_dict_metadata, formats.read_distributed(path)
     sizes = {name: list(each.size) for name, each in entries.items() if hasattr(each, "chunks")}

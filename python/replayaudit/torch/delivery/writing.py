@@ -15,7 +15,6 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.record.files import copy_file
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.delivery.sources import ADAPTER, Model, UnknownLayoutError, Weights
 
@@ -60,7 +59,7 @@ def _place(out: Path, name: str) -> Path:
     return path
 
 
-def _copy(source: Place, certified: str, path: Path) -> str:
+def _copy(source: Path, certified: str, path: Path) -> str:
     copy_file(source, path)
     own, public = xxhash.xxh3_128(), hashlib.sha256()
     with open(path, "rb") as file:

@@ -7,10 +7,10 @@ read, so a busy machine cannot change the choice. See journal/when-the-log-is-on
 
 import contextlib
 import json
+from pathlib import Path
 from typing import NamedTuple
 
 from replayaudit.record.files import make_folder, read_file, write_file
-from replayaudit.storage import Place
 from replayaudit.torch.history.log_files import STRETCH_STEPS
 from replayaudit.torch.history.log_writer import KEPT_STEPS
 
@@ -138,7 +138,7 @@ def as_read(read_bytes: float, shared_bytes: float) -> float:
     return read_bytes - (1 - _SHARED_PASS) * shared_bytes
 
 
-def recall(run_folder: Place, shape: str) -> str | None:
+def recall(run_folder: Path, shape: str) -> str | None:
     """The objection that was found, or "". None if the run has not chosen for this shape."""
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
         chosen = json.loads(read_file(_path(run_folder)))
@@ -147,13 +147,13 @@ def recall(run_folder: Place, shape: str) -> str | None:
     return None
 
 
-def remember(run_folder: Place, shape: str, objection: str) -> None:
+def remember(run_folder: Path, shape: str, objection: str) -> None:
     with contextlib.suppress(OSError):  # The next start then chooses again.
         make_folder((path := _path(run_folder)).parent)
         write_file(path, json.dumps({"shape": shape, "objection": objection}).encode())
 
 
-def _path(run_folder: Place) -> Place:
+def _path(run_folder: Path) -> Path:
     return run_folder / "logged" / "choice"
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import threading
+from pathlib import Path
 
 from google.protobuf import json_format
 
@@ -10,7 +11,6 @@ from replayaudit.evidence_pb2 import LogState
 from replayaudit.group.world import World
 from replayaudit.record.files import make_folder, write_file
 from replayaudit.replayer_pb2 import LoggedAttempt
-from replayaudit.storage import Place
 from replayaudit.torch.history.log_writer import LogWriter
 
 TURNED_OFF = "the setting replay_log turns it off"
@@ -55,7 +55,7 @@ class LogNotes:
     def _note(self, note: LoggedAttempt) -> None:
         """Nobody can look back at an attempt without its note, so a failed one is tried again.
 
-        Training waits only for an attempt's first try, since a store may take a minute to fail.
+        Training waits only for an attempt's first try, since storage may take long to fail.
         """
         world, lineage = self._world, self._world.lineage
         world.spool.log_state = note.state
@@ -85,7 +85,7 @@ class LogNotes:
             self._noted = now
 
 
-def note_path(run_folder: Place, attempt: int) -> Place:
+def note_path(run_folder: Path, attempt: int) -> Path:
     """Where an attempt's `LoggedAttempt` is."""
     return run_folder / "logged" / f"{attempt}.json"
 

@@ -19,14 +19,13 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
 from replayaudit.record.files import files_in, read_file, write_file
 from replayaudit.record.spool import find_command
-from replayaudit.storage import Place, SomePlace
 from replayaudit.torch.history import log_files
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
@@ -42,9 +41,9 @@ _PART_BYTES = 16 << 20
 ABANDONED_S = 14 * 24 * 3600
 
 
-def folder_of(log: SomePlace, host: str) -> SomePlace:
+def folder_of(log: Path, host: str) -> Path:
     """Several hosts may be posed by one machine."""
-    return cast(SomePlace, log / digest(host).hex())
+    return log / digest(host).hex()
 
 
 def next_hosts(chips: Iterable[Chip]) -> dict[str, str]:
@@ -66,7 +65,7 @@ def delete_abandoned(log: Path, host: str) -> None:
 class Server:
     """Starts this host's. One that finds another at work ends at once."""
 
-    def __init__(self, folder: Path, run: Place, notes: Place, address: str) -> None:
+    def __init__(self, folder: Path, run: Path, notes: Path, address: str) -> None:
         self._folder, self._address, self._next_s = folder, address, 0.0
         self._options = [f"--secret={run / 'secret'}", f"--notes={notes}", f"--listen={address}"]
         self._process: subprocess.Popen[bytes] | None = None
@@ -88,7 +87,7 @@ class Server:
 class Remote:
     """Another host's folder, as a `log_files.Source`. Its methods raise OSError."""
 
-    def __init__(self, host: str, secret: bytes, notes: Iterable[Place]) -> None:
+    def __init__(self, host: str, secret: bytes, notes: Iterable[Path]) -> None:
         self._host, self._notes = host, [folder_of(each, host) for each in notes]
         self._token = "Bearer " + hashlib.sha256(b"replay log" + secret).hexdigest()
         self._lock, self._connection = threading.Lock(), list[http.client.HTTPSConnection]()

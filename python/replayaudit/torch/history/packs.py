@@ -24,10 +24,8 @@ from replayaudit.record.files import (
     files_in,
     is_file,
     read_file,
-    reading,
     write_file,
 )
-from replayaudit.storage import Place
 
 #: The folders in a run's that have one for each checkpoint. The pack is in the first of those.
 FOLDERS = "trails", "batches"
@@ -36,7 +34,7 @@ _OF_A_RANK = re.compile(r"(?:from-)?(\d+)(?:\.jsonl?|\.rng|\.loader)?")
 _DAMAGE = zipfile.BadZipFile, zstandard.ZstdError, EOFError, RuntimeError, ValueError
 
 
-def read(path: Place) -> bytes:
+def read(path: Path) -> bytes:
     """A rank's file, whether it is packed or not. Raises OSError as `read_file` does."""
     try:
         return read_file(path)  # It is packed before it is deleted, so this must come first.
@@ -47,14 +45,14 @@ def read(path: Place) -> bytes:
         raise
 
 
-def first_ranks(logs: Place) -> list[int]:
+def first_ranks(logs: Path) -> list[int]:
     """Those of the blocks that are packed in one of the folders in trails/."""
     with contextlib.suppress(OSError, *_DAMAGE), _opened(logs / PACK) as packed:
         return sorted(map(int, packed.namelist()))
     return []
 
 
-def pack(run_folder: Place, name: str) -> None:
+def pack(run_folder: Path, name: str) -> None:
     """Packs that checkpoint's loose files, if any. Raises OSError if it has to leave some.
 
     It may be killed at any moment, and another job may be doing the same.
@@ -75,18 +73,17 @@ def pack(run_folder: Place, name: str) -> None:
         raise OSError(errno.EIO, f"{path} does not read back as it was written")
     for file in (file for each in loose.values() for file in each):
         delete_file(file)
-    if isinstance(folders[1], Path):
-        with contextlib.suppress(OSError):
-            folders[1].rmdir()
+    with contextlib.suppress(OSError):
+        folders[1].rmdir()
 
 
 @contextlib.contextmanager
-def _opened(path: Place) -> Iterator[zipfile.ZipFile]:
-    with reading(path) as file, zipfile.ZipFile(file) as packed:
+def _opened(path: Path) -> Iterator[zipfile.ZipFile]:
+    with open(path, "rb") as file, zipfile.ZipFile(file) as packed:
         yield packed
 
 
-def _packed(earlier: Place, loose: dict[str, list[Place]]) -> bytes:
+def _packed(earlier: Path, loose: dict[str, list[Path]]) -> bytes:
     """A loose file takes the place of one that the `earlier` pack has."""
     with contextlib.ExitStack() as stack:
         old = stack.enter_context(_opened(earlier)) if is_file(earlier) else None
@@ -113,14 +110,14 @@ def _unpacked(packed: zipfile.ZipFile, block: str) -> dict[str, bytes]:
         return {key: files.read(key) for key in files.namelist()}
 
 
-def _pack_of(file: Place) -> Place:
+def _pack_of(file: Path) -> Path:
     return file.parents[2] / FOLDERS[0] / file.parent.name / PACK
 
 
-def _key_of(file: Place) -> str:
+def _key_of(file: Path) -> str:
     return f"{file.parents[1].name}/{file.name}"
 
 
-def _block_of(file: Place) -> str:
+def _block_of(file: Path) -> str:
     found = _OF_A_RANK.fullmatch(file.name)
     return str(int(found[1]) // BLOCK_RANKS * BLOCK_RANKS) if found else ""

@@ -3,7 +3,6 @@
 internal/view describes and makes that view. `replayaudit verify` starts its command in one, but a
 view does not cross `srun` or `ssh`. Beyond those, _replayaudit_verifier.py makes one as Python
 starts. A worker that still finds itself outside one, as a hand-started one does, enters its own.
-storage/view.py extends either kind to object stores.
 """
 
 import contextlib
@@ -15,10 +14,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from _replayaudit_verifier import for_leave_to_mount, is_in_a_view
-from replayaudit.record.files import read_file
 from replayaudit.record.spool import find_command
-from replayaudit.storage import Place, Url, view
-from replayaudit.torch.imports import after_import
 
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
@@ -56,7 +52,7 @@ def get_leave_to_mount() -> None:
         os.execvpe(command[0], command, os.environ | {"REPLAYAUDIT_MAY_MOUNT": "1"})
 
 
-def enter(folder: Place, output: Place) -> None:
+def enter(folder: Path, output: Path) -> None:
     """Moves this thread, and all that it starts, into a view of its own. Raises OSError."""
     outer = _namespace("thread-self")
     if inherited():
@@ -73,33 +69,26 @@ def enter(folder: Place, output: Place) -> None:
             inner = _namespace(str(holder.pid))
         _switch(inner)
     _namespaces[:] = outer, inner
-    view.enter()
-    for name in view.CLIENTS:
-        after_import(name, view.guard)
 
 
 def leave() -> None:
     """Undoes `enter`, if this process has made that call."""
     if is_on():
         _switch(_namespaces[0])
-        view.leave()
         while _namespaces:
             os.close(_namespaces.pop())
 
 
-def show_only(output: Path, shown: Collection[Place]) -> None:
+def show_only(output: Path, shown: Collection[Path]) -> None:
     """Covers a folder with one in memory, through which only these entries show, by name."""
     here = Path.cwd()
-    paths = [each for each in shown if isinstance(each, Path)]
-    links = {each: each.readlink() for each in paths if each.is_symlink()}
-    trees = {each: (_clone(each), each.is_dir()) for each in paths if each not in links}
+    links = {each: each.readlink() for each in shown if each.is_symlink()}
+    trees = {each: (_clone(each), each.is_dir()) for each in shown if each not in links}
     _check(_libc.mount(b"tmpfs", bytes(output), b"tmpfs", ctypes.c_ulong(0), None))
     for link, target in links.items():
         link.symlink_to(target)
     for path, (tree, is_folder) in trees.items():
         _attach(tree, output / path.name, is_folder)
-    for url in (each for each in shown if isinstance(each, Url)):
-        (output / url.name).write_bytes(read_file(url))
     os.chdir(here)
 
 
@@ -112,18 +101,15 @@ def real_files() -> Iterator[None]:
     before = _namespace("thread-self")
     _switch(_namespaces[0])
     try:
-        with view.outside():
-            yield
+        yield
     finally:
         if is_on():
             _switch(before)
         os.close(before)
 
 
-def share(path: Place, writable: bool = True, at: Path | None = None) -> None:
+def share(path: Path, writable: bool = True, at: Path | None = None) -> None:
     """Lets one of the audit's own files or folders show through, as `real_files` has it."""
-    if isinstance(path, Url):  # All of a store can be read.
-        return view.share(path) if writable else None
     with real_files():
         if not (is_on() and path.exists()):
             return

@@ -7,6 +7,7 @@ side is in internal/proof.
 
 import contextlib
 import re
+from pathlib import Path
 
 from replayaudit.evidence_pb2 import Lineage, Point
 from replayaudit.group.world import World
@@ -20,7 +21,6 @@ from replayaudit.record.files import (
     read_if_there,
     write_file,
 )
-from replayaudit.storage import Place, view
 from replayaudit.torch.history import private_files
 from replayaudit.torch.preflight import SetupError, refuse
 
@@ -40,7 +40,7 @@ _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 class ProofFolder:
     """Takes a folder for a proof of `target`. All ranks make the same calls."""
 
-    def __init__(self, world: World, target: Place) -> None:
+    def __init__(self, world: World, target: Path) -> None:
         self._world, self.target, names, problem = world, target, [], ""
         #: On rank 0: whether a command has made the folder.
         self._is_ordered = False
@@ -134,7 +134,7 @@ def original_of(name: str) -> str:
     return _SUFFIX.sub("", name)
 
 
-def clean_copies(target: Place) -> dict[str, str]:
+def clean_copies(target: Path) -> dict[str, str]:
     """The copies that a proof of `target` may begin at, by the names of their originals.
 
     A verifier that no command has started has no word from the service, and takes all that proofs
@@ -145,42 +145,41 @@ def clean_copies(target: Place) -> dict[str, str]:
     return finished_copies(target.parent)
 
 
-def finished_copies(folder: Place) -> dict[str, str]:
+def finished_copies(folder: Path) -> dict[str, str]:
     return {original_of(each.name): each.name for each in _copies_in(folder) if _has(each, PROVED)}
 
 
-def _copies_in(folder: Place) -> list[Place]:
+def _copies_in(folder: Path) -> list[Path]:
     return sorted(filter(_number, files_in(folder, "*-verified*")), key=_number)
 
 
-def _has(copy: Place, name: str) -> bool:
+def _has(copy: Path, name: str) -> bool:
     """Raises OSError if that cannot be told."""
     return is_file(copy / name)
 
 
-def _number(copy: Place) -> int:
+def _number(copy: Path) -> int:
     suffix = _SUFFIX.search(copy.name)
     return int(suffix[1] or 1) if suffix else 0
 
 
-def _copies_of(target: Place) -> list[Place]:
+def _copies_of(target: Path) -> list[Path]:
     return [each for each in _copies_in(target.parent) if original_of(each.name) == target.name]
 
 
-def ordered_for(target: Place) -> Place | None:
+def ordered_for(target: Path) -> Path | None:
     """The folder that a command has made for this proof, if any."""
     waiting = (c for c in _copies_of(target) if _has(c, ORDER) and not _has(c, TAKEN))
     return max(waiting, key=_number, default=None)
 
 
-def _take(target: Place) -> Place:
+def _take(target: Path) -> Path:
     if not (path := ordered_for(target)) and not private_files.inherited():
         number = max(map(_number, _copies_of(target)), default=0) + 1
         path = target.with_name(f"{target.name}-verified-{number}".removesuffix("-1"))
         make_folder(path)
     with contextlib.suppress(FileExistsError):
         if path:
-            view.share(path)
             write_file(path / TAKEN, replace=False)
             return path
     raise OSError("another verifier has just taken it, or the checkpoint was replaced; try again")

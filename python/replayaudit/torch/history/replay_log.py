@@ -490,16 +490,10 @@ class ReplayLog:
 
 
 def _place_of_log(world: World, settings: TorchSettings) -> tuple[Path, bool]:
-    """Its folder, and whether each host has its own.
-
-    A store cannot be appended to, so a run there keeps the log on the disk of each host's spool.
-    """
-    run, spool = world.folder.path, Path(settings.spool)
-    given = settings.replay_log_disk or settings.replay_log_folder
-    if not given and isinstance(run, Path):
-        return run / IN_RUN_FOLDER, False
+    """Its folder, and whether each host has its own."""
+    if not (place := settings.replay_log_disk or settings.replay_log_folder):
+        return world.folder.path / IN_RUN_FOLDER, False
     # All hosts should have the same path, and several runs may be given it.
-    place = given or (spool.parent if spool.name == world.chip.host else spool)
     name = f"replay-log-{digest(world.key).hex()[:12]}"
     return Path(place).absolute() / name, not settings.replay_log_folder
 

@@ -13,6 +13,7 @@ import shlex
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, fields, replace
 from itertools import islice
+from pathlib import Path
 from typing import Any
 
 from google.protobuf import json_format
@@ -23,7 +24,6 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, make_folder, write_file
 from replayaudit.record.screening import RACY
-from replayaudit.storage import Place
 from replayaudit.torch.capture.claim import StepClaim
 from replayaudit.torch.history import claim_summary, packs
 from replayaudit.torch.history.proof_folder import finished_copies, original_of
@@ -119,7 +119,7 @@ class StepLog:
     #: Whether it stands in for one that is lost. Its entries then have only their attempts.
     is_lost: bool = False
     #: The earlier logs that could not be written yet. Every later proof needs them.
-    unwritten: dict[Place, bytes] = field(default_factory=dict)
+    unwritten: dict[Path, bytes] = field(default_factory=dict)
 
     def add(self, entry: Entry) -> None:
         last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
@@ -173,7 +173,7 @@ class StepLog:
                     )
 
     @classmethod
-    def read(cls, folder: Place, name: str, rank: int) -> "StepLog":
+    def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
         try:
             kept = _read(folder / "trails" / name, rank)
         except (OSError, ValueError) as error:
@@ -203,11 +203,11 @@ class StepLog:
         return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
 
 
-def _block_of(logs: Place, rank: int) -> Place:
+def _block_of(logs: Path, rank: int) -> Path:
     return logs / f"from-{rank - rank % BLOCK_RANKS}.jsonl"
 
 
-def _read(logs: Place, rank: int) -> dict[str, Any]:
+def _read(logs: Path, rank: int) -> dict[str, Any]:
     """Raises OSError or ValueError."""
     with contextlib.suppress(FileNotFoundError):
         return checkpoint.parse_manifest(logs, packs.read(logs / f"{rank}.json"))
@@ -219,7 +219,7 @@ def _read(logs: Place, rank: int) -> dict[str, Any]:
     raise ValueError("its block lacks it")
 
 
-def _read_or_stand_in(folder: Place, name: str, rank: int) -> StepLog:
+def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
     """If it is lost, a peer's tells its steps, and its own others of that attempt tell its chip."""
 
     def first_of(places: Iterable[tuple[str, int]]) -> StepLog | None:
@@ -245,7 +245,7 @@ def _read_or_stand_in(folder: Place, name: str, rank: int) -> StepLog:
 
 
 def unproved(
-    folder: Place, name: str, rank: int, proved: Container[str]
+    folder: Path, name: str, rank: int, proved: Container[str]
 ) -> Iterator[tuple[str, StepLog]]:
     """Yields each checkpoint and its log, from `name` back to just after the last `proved` one."""
     for link in range(MAX_LINKS):

@@ -1,7 +1,7 @@
 """A replayer's side of the folder that it shares with `replayaudit look-back`.
 
-proto/replayaudit/replayer.proto describes it. Nothing is renamed or appended to, so it may be on an
-object store. A replayer that cannot use it ends with an OSError, and its tasks are posted again.
+proto/replayaudit/replayer.proto describes it. A replayer that cannot use it ends with an
+OSError, and its tasks are posted again.
 """
 
 import contextlib
@@ -14,19 +14,16 @@ from google.protobuf import json_format
 
 from replayaudit.record.files import ABSENT, delete_file, files_in, read_file, write_file
 from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
-from replayaudit.storage import Place
 
-#: On a disk, a replayer ends once it has had no task for so long, and looks for one so often.
+#: A replayer ends once it has had no task for so long, and looks for one so often.
 PATIENCE_S, POLL_S = 1.0, 0.05
-#: On a store both take so many times as long, since the command also looks less often.
-STORE_FACTOR = 5
 #: A file of results is written again for each, so it has only so many.
 FILE_RESULTS = 64
 
 
 class Board:
-    def __init__(self, folder: Place) -> None:
-        self._folder, self._slowness = folder, 1 if isinstance(folder, Path) else STORE_FACTOR
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
         self._name, self._lines = "", list[bytes]()
 
     def add(self, result: ReplayResult) -> None:
@@ -37,9 +34,9 @@ class Board:
 
     def await_task(self, hosts: Set[str]) -> ReplayTask | None:
         """Takes the first that those hosts may do."""
-        until_s = time.monotonic() + PATIENCE_S * self._slowness
+        until_s = time.monotonic() + PATIENCE_S
         while not (task := self._take(hosts)) and time.monotonic() < until_s:
-            time.sleep(POLL_S * self._slowness)
+            time.sleep(POLL_S)
         return task
 
     def _take(self, hosts: Set[str]) -> ReplayTask | None:

@@ -8,6 +8,7 @@ import functools
 import os
 import warnings
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -16,7 +17,6 @@ from google.protobuf import json_format
 
 from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import ReplayOrder
-from replayaudit.storage import Place, place_of
 from replayaudit.torch import internals
 from replayaudit.torch.capture import collectives
 from replayaudit.torch.history import private_files, set_up
@@ -34,7 +34,7 @@ from replayaudit.torch.verify.isolation import LOOK_BACK
 class Pose:
     """There is one in a process, and it is never given up."""
 
-    def __init__(self, folder: Place) -> None:
+    def __init__(self, folder: Path) -> None:
         #: The folder that the command shares with its replayers.
         self.folder = folder
         try:
@@ -109,7 +109,7 @@ class Pose:
         try:
             if not private_files.inherited():
                 private_files.get_leave_to_mount()
-                private_files.enter(run := place_of(self.order.folder), run)
+                private_files.enter(run := Path(self.order.folder), run)
             private_files.share(self.folder)
         except OSError as error:
             problem = f"a replayer cannot get its private view of the files: {error}"
@@ -156,4 +156,4 @@ def pose() -> Pose | None:
 
 @functools.cache
 def _pose_for(folder: str) -> Pose:
-    return Pose(place_of(folder).absolute())
+    return Pose(Path(folder).absolute())

@@ -20,7 +20,6 @@ import zstandard
 from google.protobuf import json_format
 from torch import Tensor
 
-from replayaudit import storage
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import PRIME
@@ -85,8 +84,8 @@ def _from_either_copy(
 class AttemptLog:
     """All ranks' logs of one attempt. `board` is the folder that the replayers share."""
 
-    def __init__(self, order: ReplayOrder, attempt: int, board: storage.Place) -> None:
-        self.attempt, self._ranks, folder = attempt, order.ranks, storage.place_of(order.folder)
+    def __init__(self, order: ReplayOrder, attempt: int, board: Path) -> None:
+        self.attempt, self._ranks, folder = attempt, order.ranks, Path(order.folder)
         try:
             self._key = read_file(folder / "key")
             self._note = note = json_format.Parse(
@@ -101,7 +100,7 @@ class AttemptLog:
             raise LogError(f"attempt {attempt} had {len(note.chips)} ranks, not {order.ranks}")
         self._folder = Path(order.log_folder or note.log_folder)
         # The run may have been moved or copied since.
-        if self._folder.name == IN_RUN_FOLDER and isinstance(folder, Path):
+        if self._folder.name == IN_RUN_FOLDER:
             self._folder = folder / IN_RUN_FOLDER
         self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
         #: By rank: where its files are, with the place in use first.

@@ -25,7 +25,6 @@ from replayaudit.group.tally import Tally
 from replayaudit.group.tree import TreeGroup
 from replayaudit.group.world import World
 from replayaudit.record.folder import RunFolder
-from replayaudit.storage import Place, place_of
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.history import set_up
@@ -101,7 +100,7 @@ class Replayer:
         optimizer: Any,
         step: int,
         extra: Mapping[str, Any] | None = None,
-        weights_from: Sequence[Place | str] = (),
+        weights_from: Sequence[Path | str] = (),
     ) -> None:
         order, options = self._pose.order, self._options
         models = [model] if isinstance(model, nn.Module) else list(model)
@@ -119,7 +118,7 @@ class Replayer:
         self._setup["the level"] = repr(level)
         inner_mode = options.get("inner_mode", lambda *_: contextlib.nullcontext())
         self._runner = Runner(
-            _lone_world(self._chip, place_of(order.folder)),
+            _lone_world(self._chip, Path(order.folder)),
             state,
             level,
             lambda step, _: inner_mode(step, "replay"),
@@ -172,10 +171,10 @@ class Replayer:
         self._tasks.work(self._repeater, self._setup)
         raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
-    def saving(self, path: Place | str) -> contextlib.AbstractContextManager[Any]:
+    def saving(self, path: Path | str) -> contextlib.AbstractContextManager[Any]:
         return contextlib.nullcontext(SimpleNamespace())
 
-    def protects(self, path: Place | str) -> bool:
+    def protects(self, path: Path | str) -> bool:
         return True
 
     def metrics(self) -> dict[str, float]:
@@ -190,7 +189,7 @@ class Replayer:
     def note_on_loader(self, saved: object = None) -> Path:
         return Path(os.devnull)
 
-    def why_not_to_load(self, path: Place | str) -> str:
+    def why_not_to_load(self, path: Path | str) -> str:
         return ""
 
     def end_step(self) -> None:
@@ -221,7 +220,7 @@ def replayer_for(args: Sequence[Any], options: dict[str, Any]) -> Replayer | Non
     return replayer
 
 
-def _lone_world(chip: Chip, folder: Place) -> World:
+def _lone_world(chip: Chip, folder: Path) -> World:
     """A job of one rank, for the `Runner`. It has no spool, so it can report nothing."""
     channel = SideChannel("127.0.0.1", os.urandom(32), TorchSettings.deadline_s)
     group, roster = TreeGroup(channel), Roster([greeting(chip, channel.address, "")])

@@ -6,6 +6,7 @@ proto/replayaudit/replayer.proto describes the folder that they share.
 import itertools
 import logging
 from collections.abc import Iterator
+from pathlib import Path
 from zipfile import BadZipFile
 
 from google.protobuf import json_format
@@ -13,7 +14,6 @@ from google.protobuf import json_format
 from replayaudit.evidence_pb2 import Chip, Point
 from replayaudit.record.files import ABSENT, files_in
 from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
-from replayaudit.storage import place_of
 from replayaudit.torch import preflight
 from replayaudit.torch.history.log_files import LogError
 from replayaudit.torch.lookback.between import check_work_around
@@ -82,7 +82,7 @@ class Tasks:
 
     def _old_fault(self) -> str:
         host = self._chip.host
-        for path in files_in(place_of(self._order.folder) / "evidence", "*.call"):
+        for path in files_in(Path(self._order.folder) / "evidence", "*.call"):
             try:
                 if operator := bundle.still_wrong(path, host, CALL_RUNS):
                     return f"it still gets the call of {operator} wrong that {host} was named for"

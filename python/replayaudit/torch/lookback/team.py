@@ -5,7 +5,6 @@ are too large to log. So those collectives run for real. Without such parallelis
 process. See journal/looking-back-in-teams.md.
 """
 
-import atexit
 import contextlib
 import json
 import os
@@ -17,7 +16,6 @@ from typing import Any
 import torch.distributed as dist
 
 from replayaudit.digest import digest
-from replayaudit.storage import Place
 from replayaudit.torch.history.log_files import LogError
 
 #: These tell one start of a launcher from all others.
@@ -37,7 +35,7 @@ class Team:
     before each start. All members make the same calls, in the same order.
     """
 
-    def __init__(self, ranks: list[int], own_rank: int, launched: int, folder: Place) -> None:
+    def __init__(self, ranks: list[int], own_rank: int, launched: int, folder: Path) -> None:
         #: Why this process has no team, or "". It is then one by itself.
         self.problem = ""
         number, self.seat = divmod(own_rank, len(ranks))
@@ -54,11 +52,7 @@ class Team:
         self.store: Any = dist.HashStore()
         if len(ranks) > 1:
             name = digest(number, *(os.environ.get(each, "") for each in _LAUNCH)).hex()
-            if isinstance(folder, Path):
-                self.store = dist.FileStore(str(folder / f"team-{name}"))
-            else:  # An object store cannot lock a file.
-                members = launched - launched % len(ranks)
-                self.store = dist.PrefixStore(name, _launchers_store(own_rank, members))
+            self.store = dist.FileStore(str(folder / f"team-{name}"))
             self.store.set_timeout(_PATIENCE)
 
     def gather(self, mine: Any) -> list[Any]:
@@ -91,16 +85,3 @@ class Team:
             if len(self.ranks) > 1:
                 raise RuntimeError(str(error)) from None
             raise
-
-
-def _launchers_store(own_rank: int, members: int) -> Any:
-    """`members` are those of all teams. The first may be its server, and so ends last."""
-    store, *_ = next(dist.rendezvous("env://", own_rank, members, timeout=_PATIENCE))
-
-    @atexit.register
-    def part() -> None:
-        with contextlib.suppress(RuntimeError):
-            store.set(f"replayaudit/parted/{own_rank}", "")
-            store.wait([f"replayaudit/parted/{each}" for each in range(members * (not own_rank))])
-
-    return store

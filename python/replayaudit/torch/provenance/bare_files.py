@@ -21,7 +21,6 @@ from torch import Tensor, nn
 from torch.utils.weak import WeakIdKeyDictionary
 
 from replayaudit.group import background
-from replayaudit.storage import Place
 from replayaudit.torch.imports import after_import
 from replayaudit.torch.internals import without_subclasses
 from replayaudit.torch.provenance import exports, loaders
@@ -38,7 +37,7 @@ _last_read: dict[frozenset[torch.Size], Path] = {}
 #: The sources of each tensor that a loaded model's `state_dict` or `safe_open` has given.
 _taken_from = WeakIdKeyDictionary()
 #: By source, the shapes of those. A script may load only copies of them too.
-_shapes_taken: dict[Place | str, set[torch.Size]] = {}
+_shapes_taken: dict[Path | str, set[torch.Size]] = {}
 _MAX_FILES = 64
 #: Whether a job has had its first gradient. Copies are then most often of the model's own weights.
 _is_training = False
@@ -74,7 +73,7 @@ def follow() -> None:
     nn.Module.state_dict = described  # type: ignore[method-assign, assignment]
 
 
-def _first_sources(given: list[Tensor]) -> set[Place | str]:
+def _first_sources(given: list[Tensor]) -> set[Path | str]:
     files = {_read_from[each] for each in given if each in _read_from}
     shapes = {each.shape for each in given}
     alike = {len(read & shapes): file for read, file in _last_read.copy().items()}
@@ -85,7 +84,7 @@ def _first_sources(given: list[Tensor]) -> set[Place | str]:
     return taken.union(files or [alike[most] for most in sorted(alike)[-1:] if most])
 
 
-def _sources_in_training(given: list[Tensor]) -> set[Place | str]:
+def _sources_in_training(given: list[Tensor]) -> set[Path | str]:
     """Copies are put down only to a file that has all their shapes, and that no model has got."""
     files = {_read_from[each] for each in given if each in _read_from}
     taken = {source for each in given for source in _taken_from.get(each, ())}
@@ -111,7 +110,7 @@ def forget_last_read(is_training: bool = False) -> None:
 
 
 def _note_taken(
-    value: Any, sources: Collection[Place | str], may_mark: bool, copies_too: bool
+    value: Any, sources: Collection[Path | str], may_mark: bool, copies_too: bool
 ) -> None:
     with without_subclasses():  # A sharded tensor may refuse to say what it is.
         weights = list(_weights_in(value)) if sources else []

@@ -9,13 +9,13 @@ import dataclasses
 import json
 import logging
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Any, Self
 
 from torch import Tensor, nn
 from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.record.files import files_in, make_folder, read_checked, write_checked
-from replayaudit.storage import Place
 from replayaudit.torch.internals import buffers_of, children_of, non_persistent, parameters_of
 
 _FOLDER = "exports/models"
@@ -59,12 +59,12 @@ class Description:
                         described.names[name] = first_names[id(tensor)]
         return described
 
-    def write(self, folder: Place, attempt: int) -> None:
+    def write(self, folder: Path, attempt: int) -> None:
         make_folder(folder / _FOLDER, parents=True)
         write_checked(folder / _FOLDER / str(attempt), json.dumps(vars(self)).encode())
 
     @classmethod
-    def read(cls, folder: Place, attempt: int) -> Self:
+    def read(cls, folder: Path, attempt: int) -> Self:
         """That of the start which had this attempt. It is empty for a run of an earlier release."""
         starts = (int(each.name) for each in files_in(folder / _FOLDER) if each.name.isdecimal())
         start = max((each for each in starts if each <= attempt), default=0)

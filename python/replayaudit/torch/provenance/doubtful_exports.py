@@ -14,7 +14,7 @@ import re
 import shutil
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 from google.protobuf import json_format
 
@@ -32,7 +32,6 @@ from replayaudit.record.files import (
     stat_of,
     write_file,
 )
-from replayaudit.storage import Place, SomePlace, Url, place_of
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.restart import asking
 from replayaudit.torch.settings import TorchSettings
@@ -44,7 +43,7 @@ _WAIT_S = 3
 log = logging.getLogger("replayaudit")
 
 #: This process's exports, with the job that made each.
-_jobs: dict[Place, "DoubtfulExports"] = {}
+_jobs: dict[Path, "DoubtfulExports"] = {}
 
 
 class DoubtfulExports:
@@ -54,12 +53,12 @@ class DoubtfulExports:
         self._world, self._settings = world, settings
         self._listing = world.folder.path / "exports/in-doubt"
         #: This process's entries of the list.
-        self._entries: dict[Place, dict[str, Any]] = {}
+        self._entries: dict[Path, dict[str, Any]] = {}
         world.folder.on_doubt = self.review
 
-    def add(self, export: Place, file: Place, lineage: Lineage) -> None:
+    def add(self, export: Path, file: Path, lineage: Lineage) -> None:
         """Lists what was just saved, which is or holds that `file` of weights. Raises OSError."""
-        export, status = export if isinstance(export, Url) else _real(export), stat_of(file)
+        export, status = _real(export), stat_of(file)
         mark = export / MARK if is_folder(export) else _beside(export)
         entry: dict[str, Any] = {"mark": str(mark), "lineage": json_format.MessageToDict(lineage)}
         entry |= {"file": file.name, "size": status.size_bytes, "written_ns": status.modified_ns}
@@ -129,25 +128,25 @@ class DoubtfulExports:
             if is_there(mark := Path(entry["mark"])):  # Only the service may know its cause.
                 write_file(Path(self._entries[new]["mark"]), read_file(mark))
 
-    def _list(self, export: Place, entry: dict[str, Any]) -> None:
+    def _list(self, export: Path, entry: dict[str, Any]) -> None:
         self._entries[export], _jobs[export] = entry, self
         make_folder(self._listing, parents=True)
         write_file(self._place_of(entry), json.dumps(entry).encode())
 
-    def _place_of(self, entry: dict[str, Any]) -> Place:
+    def _place_of(self, entry: dict[str, Any]) -> Path:
         return self._listing / digest(os.fsencode(entry["mark"])).hex()
 
     def _mark_if_there(self, entry: dict[str, Any]) -> None:
         lineage = _lineage_in(entry)
-        mark = place_of(entry["mark"])
-        export = mark.parent if mark.name == MARK else place_of(str(mark).removesuffix(f".{MARK}"))
+        mark = Path(entry["mark"])
+        export = mark.parent if mark.name == MARK else Path(str(mark).removesuffix(f".{MARK}"))
         if is_there(export) and (doubt := self._cause(lineage)):
             self._mark(entry, doubt)
 
     def _mark(self, entry: dict[str, Any], doubt: str) -> None:
         text = f"These weights, of step {entry['lineage'].get('step', 0)}, may be wrong: {doubt}.\n"
         text += f"See: replayaudit exports {self._world.folder.path}\n"
-        write_file(place_of(entry["mark"]), text.encode())
+        write_file(Path(entry["mark"]), text.encode())
 
     def _cause(self, lineage: Lineage, may_have_begun_in_doubt: bool = False) -> str:
         """Only a job that has cause asks the service, since some export in every step."""
@@ -169,8 +168,8 @@ def _lineage_in(entry: dict[str, Any]) -> Lineage:
     return json_format.ParseDict(entry["lineage"], Lineage(), ignore_unknown_fields=True)
 
 
-def _beside(file: SomePlace) -> SomePlace:
-    return cast(SomePlace, file.with_name(f"{file.name}.{MARK}"))
+def _beside(file: Path) -> Path:
+    return file.with_name(f"{file.name}.{MARK}")
 
 
 def _real(path: Any) -> Path:
@@ -216,11 +215,7 @@ def _following(rename: Callable[..., None]) -> Callable[..., None]:
     def renamed(src: Any, dst: Any, **folders: Any) -> None:
         with contextlib.ExitStack() as moves:
             if not any(folders.values()) and (old := _real(src)) != (new := _real(dst)):
-                within = (
-                    [e for e in _jobs.copy() if isinstance(e, Path)]
-                    if os.path.isdir(old)
-                    else [old]
-                )
+                within = list(_jobs) if os.path.isdir(old) else [old]
                 for export in within:
                     if export.is_relative_to(old) and (job := _jobs.get(export)):
                         to = new / export.relative_to(old)

@@ -30,13 +30,12 @@ from replayaudit.record.files import (
     is_file,
     is_there,
     make_folder,
+    name_within,
     read_file,
     stat_of,
-    touch,
     write_file,
 )
 from replayaudit.record.folder import led_to
-from replayaudit.storage import Place, Url, name_within, place_of
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.ownership import WEIGHTS_NOTE
 from replayaudit.torch.history.proof_folder import finished_copies
@@ -77,7 +76,7 @@ class Exports:
         self._open_step = 0
         #: On rank 0, until it is written.
         self._description: Description | None = None
-        self._unverified: dict[Place, tuple[Lineage, list[str]]] = {}
+        self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
 
     @property
     def await_a_tally(self) -> bool:
@@ -100,8 +99,6 @@ class Exports:
                     try:
                         self._write(notes, lineage, digests)
                     except OSError:  # Emptying it takes no space.
-                        if isinstance(notes, Url):
-                            raise
                         os.truncate(notes / checkpoint.MANIFEST, 0)
         if self._marks:
             self._marks.taint({lineage.step for lineage, _ in self._unverified.values()})
@@ -146,10 +143,10 @@ class Exports:
     def is_noting(self) -> bool:
         return bool(self._world) and not self.is_paused
 
-    def note(self, path: Place | str) -> None:
+    def note(self, path: Path | str) -> None:
         """Says which state the weights at `path` were taken from. Only rank 0 need call it."""
         if self._is_noting_on_rank_0:
-            with self._marking_failure(path := ownership.place_meant(path).absolute()):
+            with self._marking_failure(path := Path(path).absolute()):
                 self._note_beside(path, {})
                 self._forget_unfinished(path)
 
@@ -170,7 +167,7 @@ class Exports:
                 ):
                     self._note_in(notes, [])
         saves = vars(_in_a_save).setdefault("saves", [])
-        saves.append((os.path.realpath(folder), written := list[Place]()))
+        saves.append((os.path.realpath(folder), written := list[Path]()))
         try:
             yield
         finally:
@@ -185,7 +182,7 @@ class Exports:
                         if is_new:
                             folder.rmdir()  # if nothing was saved
 
-    def begin_note(self, path: Place) -> None:
+    def begin_note(self, path: Path) -> None:
         """Comes before a save, so that a kill before its `note` leaves one that fits no weights."""
         if self.is_noting:
             with _logging_failure(path):
@@ -211,7 +208,7 @@ class Exports:
         return bool(self.is_noting and self._world and not self._world.rank)
 
     @contextlib.contextmanager
-    def _marking_failure(self, path: Place) -> Iterator[None]:
+    def _marking_failure(self, path: Path) -> Iterator[None]:
         """Without its note, a file would pass for one that no audit has seen."""
         assert self._world
         with _logging_failure(path):
@@ -224,7 +221,7 @@ class Exports:
                     _note_loss(lost)
                 raise
 
-    def _note_beside(self, path: Place, before: Mapping[Place, ownership.Stamp]) -> None:
+    def _note_beside(self, path: Path, before: Mapping[Path, ownership.Stamp]) -> None:
         """A file that is as it was `before` the save keeps the note that it had."""
         assert self._world
         now = {} if ownership.is_audited(path) else _stamps_in(path)
@@ -248,23 +245,23 @@ class Exports:
         self._mark(path, min(now))
         write_file(notes / _UNPROVED, _WHERE_TO_ASK.format(self._world.folder.path).encode())
 
-    def _mark(self, export: Place, file: Place) -> None:
+    def _mark(self, export: Path, file: Path) -> None:
         with _logging_failure(export):
             if self._marks:
                 self._marks.add(export, file, self._lineage())
 
-    def _note_file(self, path: Place) -> str:
+    def _note_file(self, path: Path) -> str:
         """Notes it in the run's folder, and returns its digest."""
         assert self._world
         notes, hashed = _link(path, self._world.folder.path)
         self._note_in(notes, [hashed])
         return hashed
 
-    def _unfinished(self, path: Place) -> Place:
+    def _unfinished(self, path: Path) -> Path:
         assert self._world
         return _unfinished_in(self._world.folder.path, path)
 
-    def _forget_unfinished(self, path: Place) -> None:
+    def _forget_unfinished(self, path: Path) -> None:
         _discard(self._unfinished(path).parent)
 
     def _lineage(self) -> Lineage:
@@ -276,18 +273,18 @@ class Exports:
             lineage.step, lineage.grade = self._open_step, min(lineage.grade, self._open)
         return lineage
 
-    def _note_in(self, notes: Place, digests: list[str]) -> None:
+    def _note_in(self, notes: Path, digests: list[str]) -> None:
         lineage = self._lineage()
         if self._open is not None:
             self._unverified[notes] = lineage, digests
         self._write(notes, lineage, digests)
 
-    def _write(self, notes: Place, lineage: Lineage, digests: list[str]) -> None:
+    def _write(self, notes: Path, lineage: Lineage, digests: list[str]) -> None:
         assert self._world
         _write_note(notes, lineage, digests, self._world.key.hex(), self._world.folder.path)
 
 
-def note_delivery(out: Place, folder: Place, manifest: Mapping[str, Any]) -> None:
+def note_delivery(out: Path, folder: Path, manifest: Mapping[str, Any]) -> None:
     """Lets a job that begins from a delivered model inherit what its checkpoint's run knows."""
     lineage, key = ownership.lineage_in(manifest), manifest.get("run") or manifest.get("key", "")
     lineage.grade = min(lineage.grade, Grade.screened)  # See `is_bare_and_proved`.
@@ -297,11 +294,8 @@ def note_delivery(out: Place, folder: Place, manifest: Mapping[str, Any]) -> Non
             _write_note(notes, lineage, [hashed], key, folder)
 
 
-def _note_loss(lost: Place) -> None:
+def _note_loss(lost: Path) -> None:
     """It counts as old as the run, or older."""
-    if isinstance(lost, Url):
-        touch(lost / _NOTE_LOST)  # A store's folders have no time.
-        return
     try:
         lost.with_name(_ALL_NOTED).rename(lost)
     except FileNotFoundError:
@@ -309,13 +303,13 @@ def _note_loss(lost: Place) -> None:
         os.utime(lost, (0, 0))
 
 
-def _discard(notes: Place) -> None:
+def _discard(notes: Path) -> None:
     with contextlib.suppress(OSError):
         delete_folder(notes)
 
 
 @contextlib.contextmanager
-def _looking_in(folder: Place, named_by: Path | None) -> Iterator[None]:
+def _looking_in(folder: Path, named_by: Path | None) -> Iterator[None]:
     """A folder that is only a guess may be another user's. One that a file names must be read."""
     try:
         yield
@@ -328,25 +322,22 @@ def _looking_in(folder: Place, named_by: Path | None) -> Iterator[None]:
             ) from error
 
 
-def _link(file: Place, folder: Place) -> tuple[Place, str]:
+def _link(file: Path, folder: Path) -> tuple[Path, str]:
     """Points a file to its run's folder. Returns the place for its note there, and its digest."""
     with contextlib.suppress(OSError):
-        if not isinstance(file, Url):
-            os.setxattr(file, _ATTRIBUTE, os.fsencode(str(folder)))
+        os.setxattr(file, _ATTRIBUTE, os.fsencode(str(folder)))
     size, hashed = str(stat_of(file).size_bytes), ownership.digest_of(file)
     return folder / _FILES / size / hashed / WEIGHTS_NOTE, hashed
 
 
-def _write_note(
-    notes: Place, lineage: Lineage, digests: list[str], key: str, folder: Place
-) -> None:
+def _write_note(notes: Path, lineage: Lineage, digests: list[str], key: str, folder: Path) -> None:
     facts = {"weights": digests, "problem": "", "run": key, "folder": str(folder)}
     make_folder(notes, parents=True)
     write_file(notes / checkpoint.MANIFEST, checkpoint.manifest_text(lineage, **facts))
 
 
 @contextlib.contextmanager
-def _logging_failure(path: Place) -> Iterator[None]:
+def _logging_failure(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -403,7 +394,7 @@ def _place_of(weight: Tensor) -> int:
     return 0
 
 
-def _unfinished_in(folder: Place, path: Place) -> Place:
+def _unfinished_in(folder: Path, path: Path) -> Path:
     return (
         folder
         / _FILES
@@ -413,13 +404,13 @@ def _unfinished_in(folder: Place, path: Place) -> Place:
     )
 
 
-def _notes_in_its_run(path: Place) -> Iterator[Place]:
+def _notes_in_its_run(path: Path) -> Iterator[Path]:
     """What a run has noted in its own folder of these weights, if that folder can be found."""
     near, files = [path, *path.parents][:4], weights_in(path)
-    folders: dict[Place, Path | None] = dict.fromkeys([*near, *(e / "replayaudit" for e in near)])
-    for own in (each for each in files if not isinstance(each, Url)):
+    folders: dict[Path, Path | None] = dict.fromkeys([*near, *(e / "replayaudit" for e in near)])
+    for own in files:
         with contextlib.suppress(OSError):  # It has none, or the storage has no such attributes.
-            folders[place_of(os.fsdecode(os.getxattr(own, _ATTRIBUTE)))] = own
+            folders[Path(os.fsdecode(os.getxattr(own, _ATTRIBUTE)))] = own
     for folder, named_by in folders.items():
         with _looking_in(folder, named_by):
             found = []
@@ -454,7 +445,7 @@ def _wrap(kind: Any) -> None:
     kind.save_pretrained = noted
 
 
-def record_of(path: Place) -> Place | None:
+def record_of(path: Path) -> Path | None:
     """The checkpoint with the same weights as `path`, or else their note, if there is either.
 
     Raises ValueError if the note does not fit them.
@@ -485,7 +476,7 @@ def record_of(path: Place) -> Place | None:
     return notes if noted else None
 
 
-def earlier_notes(folder: Place) -> Iterator[Place]:
+def earlier_notes(folder: Path) -> Iterator[Path]:
     """Those of the weights in a folder that its last save did not write."""
     for file in weights_in(folder):
         kept = _earlier_note(folder / WEIGHTS_NOTE, file)
@@ -493,11 +484,11 @@ def earlier_notes(folder: Place) -> Iterator[Place]:
             yield kept
 
 
-def _earlier_note(notes: Place, file: Place) -> Place:
+def _earlier_note(notes: Path, file: Path) -> Path:
     return notes / f"{file.name}.audit" / WEIGHTS_NOTE
 
 
-def note_in_its_run(file: Place) -> Place | None:
+def note_in_its_run(file: Path) -> Path | None:
     """The note of a script's own file, which outlasts that file and whatever replaces it."""
     with contextlib.suppress(OSError, ValueError):  # `record_of` will say so.
         for each in _notes_in_its_run(file):
@@ -506,13 +497,13 @@ def note_in_its_run(file: Place) -> Place | None:
     return None
 
 
-def run_that_keeps(note: Place) -> Place | None:
+def run_that_keeps(note: Path) -> Path | None:
     """The folder of the run, if this is a path that `note_in_its_run` gives."""
     is_kept = PurePath(str(note)).match(f"{_FILES}/*/*/{WEIGHTS_NOTE}")
     return note.parents[3] if is_kept else None
 
 
-def _note_in_its_folder(file: Place) -> Place | None:
+def _note_in_its_folder(file: Path) -> Path | None:
     """A script may read just one file of an export."""
     notes = file.parent / WEIGHTS_NOTE
     if is_there(notes) and file in weights_in(file.parent):
@@ -524,14 +515,14 @@ def _note_in_its_folder(file: Place) -> Place | None:
     return None
 
 
-def _read(notes: Place) -> dict[str, Any]:
+def _read(notes: Path) -> dict[str, Any]:
     if ownership.manifest_text(notes) == b"":
         wrong = "the weights come from a wrong update, or their note is damaged"
         raise ValueError(f"{wrong}. To take them as given, delete {notes}")
     return ownership.manifest_of(notes)
 
 
-def _lists(notes: Place, hashed: str) -> bool:
+def _lists(notes: Path, hashed: str) -> bool:
     """Whether a note may be about a file. One that is damaged or unfinished may be about any."""
     with contextlib.suppress(ValueError):
         noted = ownership.manifest_of(notes)
@@ -539,12 +530,12 @@ def _lists(notes: Place, hashed: str) -> bool:
     return True
 
 
-def is_bare_and_proved(notes: Place) -> bool:
+def is_bare_and_proved(notes: Path) -> bool:
     """Whether it notes a script's own file, and a proof has covered the steps that led to that."""
     manifest = ownership.manifest_of(notes)
-    if notes.name != WEIGHTS_NOTE or not name_within(notes, place_of(manifest["folder"]) / _FILES):
+    if notes.name != WEIGHTS_NOTE or not name_within(notes, Path(manifest["folder"]) / _FILES):
         return False
-    folder, saved = place_of(manifest["folder"]), ownership.lineage_in(manifest)
+    folder, saved = Path(manifest["folder"]), ownership.lineage_in(manifest)
     proofs = (StepLog.read(folder, name, 0).lineage for name in finished_copies(folder))
     covered = any(saved.step <= each.step and led_to(saved, each) for each in proofs)
     return covered and saved.grade != Grade.tainted
@@ -556,13 +547,13 @@ def _was_tainted_since(note: dict[str, Any], runs_note: dict[str, Any]) -> bool:
     return (was.attempt, was.step) == (now.attempt, now.step) and now.grade < was.grade
 
 
-def twin_of(path: Place, record: Place) -> Place | None:
+def twin_of(path: Path, record: Path) -> Path | None:
     """The best checkpoint that has the very weights of `path`, in the run that `record` names."""
     folders = {each / "replayaudit" for each in (path, path.parent)}
     with contextlib.suppress(ValueError, KeyError):
-        folders.add(place_of(ownership.manifest_of(record)["folder"]))
+        folders.add(Path(ownership.manifest_of(record)["folder"]))
     sizes = {stat_of(each).size_bytes for each in weights_in(path)}
-    twins, digests = dict[Place, Grade](), set[str]()
+    twins, digests = dict[Path, Grade](), set[str]()
     for each in _checkpoints_of(folders) if sizes else ():
         with contextlib.suppress(ValueError):
             manifest = ownership.manifest_of(each)
@@ -574,23 +565,23 @@ def twin_of(path: Place, record: Place) -> Place | None:
     return max(twins, key=twins.__getitem__, default=None)
 
 
-def weights_in(path: Place) -> list[Place]:
+def weights_in(path: Path) -> list[Path]:
     if is_file(path):
         return [path]
     found = [each for each in files_in(path) if any(map(PurePath(each.name).match, _WEIGHTS))]
     return found or files_in(path, _PICKLED_ADAPTER)
 
 
-def _stamps_in(path: Place) -> dict[Place, ownership.Stamp]:
+def _stamps_in(path: Path) -> dict[Path, ownership.Stamp]:
     found = ((each, stat_of(each)) for each in weights_in(path))
     return {each: ownership.Stamp(seen.size_bytes, seen.modified_ns) for each, seen in found}
 
 
-def _digests(path: Place) -> set[str]:
+def _digests(path: Path) -> set[str]:
     return set(map(ownership.digest_of, weights_in(path)))
 
 
-def _checkpoints_of(folders: set[Place]) -> Iterator[Place]:
+def _checkpoints_of(folders: set[Path]) -> Iterator[Path]:
     for folder in sorted((each for each in folders if is_file(each / "run.json")), key=str):
         for name in finished_copies(folder).values():
             yield from (each for each in files_in(folder / name) if each.suffix != ".audit")

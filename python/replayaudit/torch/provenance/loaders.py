@@ -15,8 +15,6 @@ from typing import Any
 import torch
 from torch import nn
 
-from replayaudit.storage import Place
-from replayaudit.torch.checkpoint.ownership import place_meant
 from replayaudit.torch.imports import after_import
 
 #: The attribute that notes the checkpoint that a module was loaded from, or "".
@@ -62,8 +60,8 @@ def parts_of(model: nn.Module) -> list[nn.Module]:
         return []
 
 
-def note_source(model: nn.Module, path: Place | str) -> None:
-    _note(model, str(place_meant(path).absolute()))
+def note_source(model: nn.Module, path: Path | str) -> None:
+    _note(model, str(Path(path).absolute()))
 
 
 def _note(model: nn.Module, source: str) -> None:
@@ -73,9 +71,9 @@ def _note(model: nn.Module, source: str) -> None:
             vars(each)[LOADED_FROM] = source
 
 
-def add_source(model: nn.Module, path: Place | str) -> None:
+def add_source(model: nn.Module, path: Path | str) -> None:
     """The base's own modules get the note too, so that it outlasts a merge."""
-    added = UNKNOWN if path == UNKNOWN else str(place_meant(path).absolute())
+    added = UNKNOWN if path == UNKNOWN else str(Path(path).absolute())
     for each in parts_of(model):
         known = vars(each).get(ADDED_FROM, ())
         if added not in known and not isinstance(each, torch.jit.ScriptModule):

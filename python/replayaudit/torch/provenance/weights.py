@@ -11,6 +11,7 @@ import logging
 import os
 from collections.abc import Iterable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from torch import nn
@@ -20,7 +21,6 @@ from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.record.files import is_file, same_place, stat_of
 from replayaudit.record.folder import MAX_ORIGINS, add_origins, led_to, origins_in, split_ids
-from replayaudit.storage import Place, Url, place_of
 from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.checkpoint.ownership import WEIGHTS_NOTE
 from replayaudit.torch.preflight import refuse
@@ -35,10 +35,10 @@ _LOADED_TOO_EARLY = (
 
 log = logging.getLogger("replayaudit")
 #: The folder of each audit that this process has made, in order.
-audited_folders: list[Place] = []
+audited_folders: list[Path] = []
 
 
-def sources_of(modules: Iterable[nn.Module]) -> list[Place | str]:
+def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
     """Where modules say that they were loaded from.
 
     A model that was unpickled whole may have no note, but Hugging Face's `name_or_path`.
@@ -47,7 +47,7 @@ def sources_of(modules: Iterable[nn.Module]) -> list[Place | str]:
     for notes in map(vars, modules):
         said.append(notes.get(loaders.LOADED_FROM, notes.get("name_or_path")))
         said += notes.get(loaders.ADDED_FROM, ())
-    return [each for each in said if each and isinstance(each, Place | str)]
+    return [each for each in said if each and isinstance(each, Path | str)]
 
 
 def modules_among(holders: Iterable[object]) -> list[nn.Module]:
@@ -60,7 +60,7 @@ def modules_among(holders: Iterable[object]) -> list[nn.Module]:
     return found
 
 
-def inherit(world: World, settings: TorchSettings, sources: Iterable[Place | str]) -> None:
+def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]) -> None:
     """Lowers the job's grade to that of its sources. All ranks call it, each with its own.
 
     Raises SetupError if one is not known or has changed, if its run no longer trusts it, or if a
@@ -74,13 +74,13 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Place | str
     _take_on(world, settings, _records(world, others, bool(settings.verify)), Launch())
 
 
-def refuse_unless_proved(world: World, sources: Iterable[Place | str]) -> None:
+def refuse_unless_proved(world: World, sources: Iterable[Path | str]) -> None:
     """Is for a verifier that has loaded those checkpoints. All ranks call it."""
     for path in _records(world, sources, verifying=True):
-        _refuse_unless_proved(world, place_of(path))
+        _refuse_unless_proved(world, Path(path))
 
 
-def _records(world: World, sources: Iterable[Place | str], verifying: bool) -> list[str]:
+def _records(world: World, sources: Iterable[Path | str], verifying: bool) -> list[str]:
     places = _of_all_ranks(world, sources)
 
     def look() -> tuple[list[str], str]:
@@ -99,7 +99,7 @@ def _take_on(world: World, settings: TorchSettings, paths: list[str], inherited:
     """Vets each record, and notes it for the next attempt beside what is `inherited` already."""
     too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
     refuse(world, too_many, when=len(paths) + len(origins_in(inherited)) > MAX_ORIGINS)
-    for path in map(place_of, paths):
+    for path in map(Path, paths):
         if settings.verify:
             _refuse_unless_proved(world, path)
             continue
@@ -117,7 +117,7 @@ def _take_on(world: World, settings: TorchSettings, paths: list[str], inherited:
 
 
 def inherit_later(
-    world: World, settings: TorchSettings, sources: set[Place | str], target: Lineage | None
+    world: World, settings: TorchSettings, sources: set[Path | str], target: Lineage | None
 ) -> None:
     """As `inherit`, for weights that a job has loaded after its first gradient.
 
@@ -127,7 +127,7 @@ def inherit_later(
     refuse(world, _LOADED_TOO_EARLY, when=loaders.UNKNOWN in sources)
     places = _of_all_ranks(world, sources)
 
-    def counts(record: Place) -> bool:
+    def counts(record: Path) -> bool:
         """Of the run's own, only an export does that is tainted, or of steps that it gave up."""
         if not (own := vetting.own_lineage(world, record)):
             return True
@@ -135,7 +135,7 @@ def inherit_later(
         return record.name == WEIGHTS_NOTE and (own.grade == Grade.tainted or is_given_up)
 
     def look() -> tuple[list[str], str]:
-        records, problem = list[Place](), ""
+        records, problem = list[Path](), ""
         for place in places:
             try:
                 records += _records_of(world, place, verifying)
@@ -150,7 +150,7 @@ def inherit_later(
     refuse(world, problem)
     if not verifying:
         _add_origins(world, settings, paths)
-    for path in map(place_of, paths):
+    for path in map(Path, paths):
         if verifying:
             refuse(world, foreign.as_rank_0_sees(world, partial(_objection_if_own, world, path)))
             _refuse_unless_proved(world, path)
@@ -162,7 +162,7 @@ def inherit_later(
 
 def _add_origins(world: World, settings: TorchSettings, paths: list[str]) -> None:
     def of_other_runs() -> list[str]:
-        return [each for each in paths if not vetting.own_lineage(world, place_of(each))]
+        return [each for each in paths if not vetting.own_lineage(world, Path(each))]
 
     if others := foreign.as_rank_0_sees(world, of_other_runs):
         before = Launch()
@@ -174,17 +174,16 @@ def _add_origins(world: World, settings: TorchSettings, paths: list[str]) -> Non
         rendezvous.begin_attempt(world)
 
 
-def _of_all_ranks(world: World, sources: Iterable[Place | str]) -> list[Place]:
+def _of_all_ranks(world: World, sources: Iterable[Path | str]) -> list[Path]:
     mine = json.dumps([str(_real(each)) for each in sources]).encode()
-    return list(map(place_of, json.loads(world.side_channel.all_reduce(mine, _union))))
+    return list(map(Path, json.loads(world.side_channel.all_reduce(mine, _union))))
 
 
-def _real(source: Place | str) -> Place:
-    place = ownership.place_meant(source)
-    return place if isinstance(place, Url) else place_of(os.path.realpath(place))
+def _real(source: Path | str) -> Path:
+    return Path(os.path.realpath(source))
 
 
-def _objection_if_own(world: World, note: Place) -> str:
+def _objection_if_own(world: World, note: Path) -> str:
     if not (saved := vetting.own_lineage(world, note)):
         return ""
     return (
@@ -195,7 +194,7 @@ def _objection_if_own(world: World, note: Place) -> str:
     )
 
 
-def _refuse_unless_proved(world: World, path: Place) -> None:
+def _refuse_unless_proved(world: World, path: Path) -> None:
     if foreign.as_rank_0_sees(world, partial(_is_given, path)):
         return
     reason = f"the run began with the weights of {path}, which are not proved. Verify that"
@@ -209,13 +208,13 @@ def _refuse_unless_proved(world: World, path: Place) -> None:
     refuse(world, reason, when=foreign.earlier_grade(world, path) != Grade.clean)
 
 
-def _is_given(record: Place) -> bool:
+def _is_given(record: Path) -> bool:
     with contextlib.suppress(ValueError, KeyError):
         return exports.is_bare_and_proved(record)
     return False
 
 
-def _records_of(world: World, path: Place, verifying: bool) -> list[Place]:
+def _records_of(world: World, path: Path, verifying: bool) -> list[Path]:
     """The checkpoints and notes that say what an audit knows of the weights at `path`."""
     try:
         stat_of(path)
@@ -238,7 +237,7 @@ def _records_of(world: World, path: Place, verifying: bool) -> list[Place]:
     return [record, *exports.earlier_notes(path)] if record else []
 
 
-def _is_checkpoint(path: Place) -> bool:
+def _is_checkpoint(path: Path) -> bool:
     """Whether a folder is one, even if its manifest is damaged."""
     try:
         return is_file(path / "trainer_state.json") or bool(ownership.manifest_of(path))

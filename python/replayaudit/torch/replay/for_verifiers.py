@@ -10,7 +10,6 @@ from pathlib import Path
 
 from replayaudit.record.files import copy_file, files_in, is_file, make_folder, write_file
 from replayaudit.record.folder import RunFolder
-from replayaudit.storage import Place
 
 #: Copies of the files that the output folder held at first, and that the run may write again.
 INPUTS = "inputs"
@@ -18,7 +17,7 @@ INPUTS = "inputs"
 _SPOOL = "scripts-spool"
 
 
-def keep_inputs(folder: RunFolder, output: Place, patterns: Iterable[str]) -> None:
+def keep_inputs(folder: RunFolder, output: Path, patterns: Iterable[str]) -> None:
     with contextlib.suppress(OSError):
         found = {
             each for pattern in patterns for each in files_in(output, pattern) if is_file(each)
@@ -28,7 +27,7 @@ def keep_inputs(folder: RunFolder, output: Place, patterns: Iterable[str]) -> No
             copy_file(each, folder.path / INPUTS / each.name)
 
 
-def note_spool(folder: Place, spool: Path, host: str) -> None:
+def note_spool(folder: Path, spool: Path, host: str) -> None:
     parts = (re.sub(r"[*?\[\\]", r"\\\g<0>", each) for each in str(spool.absolute()).split(host))
     with contextlib.suppress(OSError):
         write_file(folder / _SPOOL, bytes(Path("*".join(parts))))

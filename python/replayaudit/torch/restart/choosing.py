@@ -16,20 +16,19 @@ from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
-from replayaudit.paths import typed_place
 from replayaudit.record import checkpoint
 from replayaudit.record.files import (
     delete_file,
     files_in,
     is_folder,
     is_there,
+    name_within,
     read_file,
     same_place,
 )
 from replayaudit.record.folder import led_to, where_saved
 from replayaudit.settings import ACCEPT_DOUBTFUL, DISCARDED, FROM_SCRATCH, OFFERED
-from replayaudit.storage import Place, Url, name_within, place_of
-from replayaudit.torch.checkpoint import foreign, keeping, moving, outage, ownership, resharding
+from replayaudit.torch.checkpoint import foreign, keeping, outage, ownership, resharding
 from replayaudit.torch.checkpoint.failures import failure_note
 from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.preflight import refuse
@@ -47,7 +46,7 @@ log = logging.getLogger("replayaudit")
 def is_ordered(settings: TorchSettings) -> bool:
     """Whether a person has said where to begin. What `supervise` passes on is only an offer."""
     given, offered = _given(settings), os.environ.get(OFFERED)
-    if offered is not None and (settings.resume is None or place_of(given) == place_of(offered)):
+    if offered is not None and (settings.resume is None or Path(given) == Path(offered)):
         return False
     return given not in ("", "recommended")
 
@@ -55,10 +54,10 @@ def is_ordered(settings: TorchSettings) -> bool:
 def choose(
     world: World,
     settings: TorchSettings,
-    asked: Place | None = None,
+    asked: Path | None = None,
     newest: bool | None = True,
-    origin: Place | None = None,
-) -> tuple[Place | None, Use]:
+    origin: Path | None = None,
+) -> tuple[Path | None, Use]:
     """The checkpoint to resume from or None for step 0, and how to `vet` it. All ranks call it.
 
     `asked` and `newest` are as in `FrameworkAudit.resume_point`. `origin` is the one that the run
@@ -71,20 +70,20 @@ def choose(
         return since, Use.CHOSEN
     if is_ordered(settings):
         given = _given(settings)
-        return None if given == FROM_SCRATCH else where_saved(place_of(given)), Use.NAMED
+        return None if given == FROM_SCRATCH else where_saved(Path(given)), Use.NAMED
     if settings.report_only:
-        whole = asked and place_of(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
+        whole = asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
         return whole, Use.NAMED
     path, problem, is_named = foreign.as_rank_0_sees(
         world, lambda: _look_up(world, settings, asked, newest, origin)
     )
     refuse(world, problem)
-    return place_of(path) if path else None, Use.NAMED if is_named else Use.CHOSEN
+    return Path(path) if path else None, Use.NAMED if is_named else Use.CHOSEN
 
 
 def _saved_since_the_order(
-    world: World, settings: TorchSettings, asked: Place | None, origin: Place | None
-) -> Place | None:
+    world: World, settings: TorchSettings, asked: Path | None, origin: Path | None
+) -> Path | None:
     """Where a scheduler's retry goes on, if its job has obeyed its order and has saved since."""
     agents = relaunch.agents_of(world)
 
@@ -92,7 +91,7 @@ def _saved_since_the_order(
         points = _points(world)
         before = last_attempt(world)
         before = relaunch.first_use_of(_given(settings), world.folder.path, agents, before)
-        ordered = own_lineage(world, where_saved(place_of(_given(settings))))
+        ordered = own_lineage(world, where_saved(Path(_given(settings))))
         # `supervise` has a newer order than the script's, unless it passes on a person's own.
         is_passed_on = ordered and _named() == _given(settings)
         if OFFERED in os.environ and (os.environ[OFFERED] or not is_passed_on):
@@ -103,24 +102,24 @@ def _saved_since_the_order(
         if settings.report_only:  # As without an order, it goes on whatever the grade.
             rules = replace(settings, accept_doubtful=True)
             for last in filter(None, (_newest_in(world), asked and _last_whole(world, asked))):
-                if (saved := own_lineage(world, place_of(last))) and saved.attempt > before:
+                if (saved := own_lineage(world, Path(last))) and saved.attempt > before:
                     return str(last), ""
         path, problem, _ = _look_up(world, rules, None, True, origin)
-        offered = own_lineage(world, place_of(path)) if path else None
+        offered = own_lineage(world, Path(path)) if path else None
         # If those saves were cut short, the service offers the training that the order has left.
         is_ours = offered and (offered.attempt > before or _comes_before(offered, ordered))
         return path if is_ours else "", problem
 
     path, problem = foreign.as_rank_0_sees(world, look)
     refuse(world, problem, when=not settings.report_only)
-    return place_of(path) if path else None
+    return Path(path) if path else None
 
 
 def _comes_before(one: Lineage, other: Lineage | None) -> bool:
     return bool(other and one.step <= other.step and led_to(one, other))
 
 
-def unfinished_save(world: World, path: Place, step: int) -> Lineage | None:
+def unfinished_save(world: World, path: Path, step: int) -> Lineage | None:
     """The lineage at `step`, if a kill has kept the save at `path` from getting its manifest.
 
     All ranks call it. The job's first tally shows whether it has loaded that state.
@@ -138,7 +137,7 @@ def unfinished_save(world: World, path: Place, step: int) -> Lineage | None:
     return Lineage.FromString(bytes.fromhex(seen)) if seen else None
 
 
-def _last_whole(world: World, asked: Place) -> str:
+def _last_whole(world: World, asked: Path) -> str:
     """A folder's place, if it was moved aside for a save that was never finished."""
     copies = {}
     if is_folder(asked) and _has_failed(world, asked) and not ownership.is_audited(asked):
@@ -149,7 +148,7 @@ def _last_whole(world: World, asked: Place) -> str:
     return str(copies.get(max(saved, default=(0, 0)), asked))
 
 
-def _has_failed(world: World, path: Place) -> bool:
+def _has_failed(world: World, path: Path) -> bool:
     notes = files_in(world.folder.path / "failed-saves", "attempt-*")
     return any(read_file(each) == os.fsencode(str(path.resolve())) for each in notes)
 
@@ -173,7 +172,7 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
     for point in () if has_checkpoints(world) else _points(world):
         with contextlib.suppress(FileNotFoundError, ValueError):
             note = failure_note(world, point)
-            if not foreign.is_sound(place_of(os.fsdecode(read_file(note)))):
+            if not foreign.is_sound(Path(os.fsdecode(read_file(note)))):
                 continue
             known, silence = asking.checkpoints(world, settings)
             if silence:
@@ -183,9 +182,7 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
     return ""
 
 
-def other_experiment(
-    world: World, homes: Sequence[Place], path: Place | None, guessed: bool
-) -> str:
+def other_experiment(world: World, homes: Sequence[Path], path: Path | None, guessed: bool) -> str:
     """Objects if the run in a `guessed` folder saves elsewhere than this job, in its `homes`.
 
     Otherwise the run is noted to be this job's. `path` is the checkpoint that the job would get
@@ -212,7 +209,7 @@ def other_experiment(
     return ""
 
 
-def make_way(world: World, path: Place) -> bool:
+def make_way(world: World, path: Path) -> bool:
     """Moves a worthless checkpoint away, so that a job may begin at step 0. Returns whether it did.
 
     That is one whose save failed or was never finished, and under `supervise` a tainted one. A
@@ -228,22 +225,19 @@ def make_way(world: World, path: Place) -> bool:
         worthless = own is not None or _has_failed(world, path)
     if worthless:
         aside = path.with_name(f"replayaudit-unfinished-{os.urandom(4).hex()}")
-        if isinstance(path, Path) and isinstance(aside, Path):
-            aside.mkdir(0o700)
-            path.rename(aside / path.name)
-            if is_there(notes):
-                path.with_name(notes.name).rename(aside / notes.name)
-        else:
-            moving.move(path, aside / path.name)
+        aside.mkdir(0o700)
+        path.rename(aside / path.name)
+        if is_there(notes):
+            path.with_name(notes.name).rename(aside / notes.name)
         log.warning("replayaudit: %s is unfinished or tainted; it is now in %s", path, aside)
     return worthless
 
 
-def newest(world: World) -> Place | None:
+def newest(world: World) -> Path | None:
     """The audit's newest undamaged checkpoint, whatever its grade. All ranks call it."""
     if (path := foreign.as_rank_0_sees(world, lambda: _newest_in(world))) and world.rank == 0:
         log.warning("replayaudit: going on, unproved, from %s", path)
-    return place_of(path) if path else None
+    return Path(path) if path else None
 
 
 def _newest_in(world: World) -> str:
@@ -259,16 +253,11 @@ def _given(settings: TorchSettings) -> str:
         return FROM_SCRATCH
     if settings.resume == "recommended":  # A script that spells the default out overrides nothing.
         return _named() or "recommended"
-    return "" if place_of(settings.resume) == Path() else str(settings.resume)
+    return "" if Path(settings.resume) == Path() else str(settings.resume)
 
 
 def _named() -> str:
-    """What the variable says, with a URL in the form that the settings give it."""
-    named = os.environ.get("REPLAYAUDIT_RESUME", "")
-    with contextlib.suppress(ValueError):
-        if isinstance(url := typed_place(named, "REPLAYAUDIT_RESUME"), Url):
-            return str(url)
-    return named
+    return os.environ.get("REPLAYAUDIT_RESUME", "")
 
 
 def _two_orders(settings: TorchSettings) -> str:
@@ -283,9 +272,9 @@ def _two_orders(settings: TorchSettings) -> str:
 def _look_up(
     world: World,
     settings: TorchSettings,
-    asked: Place | None,
+    asked: Path | None,
     newest: bool | None,
-    origin: Place | None,
+    origin: Path | None,
 ) -> tuple[str, str, bool]:
     """Rank 0's part of `choose`: the path, why the job must not start or "", and if it is named."""
     supervised, own = OFFERED in os.environ, asked and own_lineage(world, asked)
@@ -307,7 +296,7 @@ def _look_up(
     if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
     path, problem = _ask(world, settings, _acceptable(settings, last))
-    return "" if resharding.is_anothers_start(world, place_of(path)) else path, problem, False
+    return "" if resharding.is_anothers_start(world, Path(path)) else path, problem, False
 
 
 def _points(world: World) -> list[tuple[int, int]]:
@@ -388,10 +377,10 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
     return "", f"{said} {lesser}{HOW}"
 
 
-def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> Place | None:
+def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> Path | None:
     """The checkpoint that an unbroken job would be going on from, if nothing is held against it."""
     path = outage.last_checkpoint(world, settings)
-    path = place_of(_last_whole(world, path)) if path else None
+    path = Path(_last_whole(world, path)) if path else None
     if not (path and (own := own_lineage(world, path)) and own.step and foreign.is_sound(path)):
         return None
     if own.grade < min(map(Grade.Value, grades)) or world.folder.former_run(own.attempt):

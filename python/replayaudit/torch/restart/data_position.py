@@ -10,11 +10,11 @@ import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 from replayaudit.group.patterns import ask_rank_0
 from replayaudit.group.world import World
 from replayaudit.record.files import make_folder, write_file
-from replayaudit.storage import Place
 from replayaudit.torch.history import packs
 from replayaudit.torch.history.proof_folder import original_of
 from replayaudit.torch.kernels.fingerprint import combine
@@ -124,5 +124,5 @@ class DataPosition:
             return {ranks: batches for ranks, *batches in lines}
         return {}
 
-    def _path(self, name: str, rank: int) -> Place:
+    def _path(self, name: str, rank: int) -> Path:
         return self._world.folder.path / "batches" / name / str(rank)

@@ -17,6 +17,7 @@ import random
 import struct
 from collections import Counter
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -25,7 +26,6 @@ import torch
 from replayaudit.digest import digest
 from replayaudit.group.world import World
 from replayaudit.record.files import ABSENT, make_folder, write_file
-from replayaudit.storage import Place
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.history import packs
 from replayaudit.torch.internals import persistent_workers_seeds, unwatched
@@ -68,7 +68,7 @@ class Generators:
     def load(
         self,
         name: str,
-        path: Place,
+        path: Path,
         setup: dict[str, str],
         runs_setup: Mapping[str, str] | None,
         takes_draws: bool = True,
@@ -137,12 +137,12 @@ class Generators:
             _write(self._world, _record(self._world, name), self._state.rng_state() | more)
 
 
-def _record(world: World, name: str) -> Place:
+def _record(world: World, name: str) -> Path:
     return world.folder.path / "trails" / name / f"{world.rank}.rng"
 
 
 def leave_proved(
-    world: World, copy: Place, states: Mapping[str, Any], at_next_step: Mapping[str, Any]
+    world: World, copy: Path, states: Mapping[str, Any], at_next_step: Mapping[str, Any]
 ) -> None:
     """Adds a verifier's states to the copy that it is about to certify. All ranks call it."""
     with refusing_io_errors(world):
@@ -162,7 +162,7 @@ def _draws_for_workers(earlier: torch.Tensor, later: torch.Tensor) -> int:
     return 2 * sum(each in drawn for each in pairs)
 
 
-def proved(world: World, path: Place) -> dict[str, Any]:
+def proved(world: World, path: Path) -> dict[str, Any]:
     """What `leave_proved` has added to a checkpoint, or {}. All ranks call it."""
     return _read(world, ownership.sidecar_folder(path) / _PROVED / f"{world.rank}.rng")
 
@@ -176,9 +176,7 @@ def needs_next_step(world: World, name: str, verifiers: Mapping[str, Any]) -> bo
     return _on_any_rank(world, bool(_moves(verifiers, record, record)))
 
 
-def can_begin_proof(
-    world: World, name: str, copy: Place, restarts_setup: Mapping[str, str]
-) -> bool:
+def can_begin_proof(world: World, name: str, copy: Path, restarts_setup: Mapping[str, str]) -> bool:
     """Whether the draws that a job would take from the run's record are known to be the script's.
 
     `restarts_setup` is that of the run's job which began there, if any. All ranks call it.
@@ -197,7 +195,7 @@ def can_begin_proof(
     return not _on_any_rank(world, runs != own or is_unseen)
 
 
-def at_next_step(world: World, copy: Place) -> dict[str, Any]:
+def at_next_step(world: World, copy: Path) -> dict[str, Any]:
     """The states of a copy's verifier there, or {} if it ended at the save. All ranks call it."""
     return _read(world, ownership.sidecar_folder(copy) / _PROVED / f"{world.rank}.next")
 
@@ -244,13 +242,13 @@ def _only_counts(state: Any) -> bool:
     return isinstance(state, torch.Tensor) and state.shape != torch.Generator().get_state().shape
 
 
-def _write(world: World, path: Place, states: Mapping[str, Any]) -> None:
+def _write(world: World, path: Path, states: Mapping[str, Any]) -> None:
     with unwatched():
         torch.save(dict(states), file := io.BytesIO())
     write_file(path, digest(str(world.group.size), file.getvalue()), file.getvalue())
 
 
-def _read(world: World, path: Place) -> dict[str, Any]:
+def _read(world: World, path: Path) -> dict[str, Any]:
     """{} unless every rank has its own. All ranks call it."""
     raw = b""
     with refusing_io_errors(world), contextlib.suppress(*ABSENT):

@@ -11,11 +11,11 @@ import json
 import os
 import sys
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
-from replayaudit.storage import Place
 
 _LAST_JOB, _ORDER = "scheduled-as.json", "ordered.json"
 #: A container's processes have the same ids at every start.
@@ -41,7 +41,7 @@ def own_agent() -> Agents:
     return {logs or str(count): count}
 
 
-def note_start(folder: Place, agents: Agents, training: int = 0, last_attempt: int = 0) -> None:
+def note_start(folder: Path, agents: Agents, training: int = 0, last_attempt: int = 0) -> None:
     """Notes that this job has got into the run.
 
     It goes on with the `training` that began in that attempt, or begins one after `last_attempt`.
@@ -51,7 +51,7 @@ def note_start(folder: Place, agents: Agents, training: int = 0, last_attempt: i
         _write(folder / _LAST_JOB, _this_job(agents) | {"trainings": trainings})
 
 
-def objection(folder: Place, agents: Agents, training: int = 0) -> str:
+def objection(folder: Path, agents: Agents, training: int = 0) -> str:
     """Why a job that asks for no checkpoint must not get one, or "". Raises OSError.
 
     That checkpoint is of the `training` that began in that attempt. 0 is for the run's origin.
@@ -74,7 +74,7 @@ def objection(folder: Place, agents: Agents, training: int = 0) -> str:
     )
 
 
-def first_use_of(order: str, folder: Place, agents: Agents, last_attempt: int) -> int:
+def first_use_of(order: str, folder: Path, agents: Agents, last_attempt: int) -> int:
     """The run's last attempt before this job got the order, which its retries get again."""
     last = _read(folder / _ORDER)
     # A start asks again if it must fall back from a damaged checkpoint.
@@ -120,11 +120,11 @@ def _named(agents: Agents) -> set[str]:
     return {each for each in agents if not each.isdigit()}
 
 
-def _read(path: Place) -> dict[str, Any]:
+def _read(path: Path) -> dict[str, Any]:
     with contextlib.suppress(ValueError, TypeError):
         return dict(json.loads(read_if_there(path)))
     return {}
 
 
-def _write(path: Place, note: Mapping[str, Any]) -> None:
+def _write(path: Path, note: Mapping[str, Any]) -> None:
     write_file(path, json.dumps(note).encode())

@@ -7,6 +7,7 @@ import contextlib
 import enum
 import logging
 import re
+from pathlib import Path
 from typing import Any
 
 from replayaudit.evidence_pb2 import Grade, Lineage
@@ -17,7 +18,6 @@ from replayaudit.record.files import is_there
 from replayaudit.record.folder import MAX_ORIGINS, RunFolder, led_to
 from replayaudit.record.screening import RACY
 from replayaudit.settings import ACCEPT_DOUBTFUL
-from replayaudit.storage import Place, place_of
 from replayaudit.torch.checkpoint import foreign, keeping, outage, ownership
 from replayaudit.torch.checkpoint.fallback import how_to_get_another
 from replayaudit.torch.history.proof_folder import finished_copies
@@ -41,7 +41,7 @@ class Use(enum.Enum):
     RESULT = enum.auto()
 
 
-def vet(world: World, settings: TorchSettings, path: Place, use: Use) -> Grade:
+def vet(world: World, settings: TorchSettings, path: Path, use: Use) -> Grade:
     """Checks a checkpoint's files, grade and doubts. All ranks call it.
 
     Returns the best grade that a job can keep once it has loaded it. Raises SetupError if it must
@@ -65,7 +65,7 @@ def vet(world: World, settings: TorchSettings, path: Place, use: Use) -> Grade:
     return Grade.tainted if tainted else grade
 
 
-def own_lineage(world: World, path: Place) -> Lineage | None:
+def own_lineage(world: World, path: Path) -> Lineage | None:
     """A checkpoint's lineage, if this run has audited it."""
     with contextlib.suppress(ValueError):
         manifest, in_place = ownership.manifest_of(path), path.parent == world.folder.path
@@ -74,7 +74,7 @@ def own_lineage(world: World, path: Place) -> Lineage | None:
     return None
 
 
-def _is_another_frameworks(world: World, path: Place) -> bool:
+def _is_another_frameworks(world: World, path: Path) -> bool:
     """Whether a framework has written it in another run."""
 
     def look() -> bool:
@@ -85,7 +85,7 @@ def _is_another_frameworks(world: World, path: Place) -> bool:
     return foreign.as_rank_0_sees(world, look)
 
 
-def _taints(world: World, settings: TorchSettings, path: Place, use: Use) -> bool:
+def _taints(world: World, settings: TorchSettings, path: Path, use: Use) -> bool:
     """Whether it has a mark that only a taint can pass on. Raises ValueError to refuse it."""
     lineage = None
     with contextlib.suppress(ValueError):  # A damaged manifest counts as tainted.
@@ -107,7 +107,7 @@ def _taints(world: World, settings: TorchSettings, path: Place, use: Use) -> boo
     return tainted
 
 
-def _check_grade(world: World, path: Place, grade: Grade, accept: str) -> None:
+def _check_grade(world: World, path: Path, grade: Grade, accept: str) -> None:
     if grade < Grade.Value(accept):
         way_on = "Set REPLAYAUDIT_RESUME to the copy that `replayaudit verify` makes of it, or set "
         way_on = (
@@ -120,7 +120,7 @@ def _check_grade(world: World, path: Place, grade: Grade, accept: str) -> None:
 
 
 def _has_own_mark(
-    world: World, settings: TorchSettings, path: Place, lineage: Lineage, use: Use
+    world: World, settings: TorchSettings, path: Path, lineage: Lineage, use: Use
 ) -> bool:
     """Whether this run holds something against it. Raises ValueError unless that is accepted."""
     if settings.report_only and use == Use.NAMED:  # It waits for nobody, and keeps the lineage.
@@ -183,7 +183,7 @@ def _against_origins(folder: RunFolder, lineage: Lineage, depth: int = 0) -> str
     for origin in () if lineage.grade == Grade.clean else folder.origins_of(lineage):
         if origin.lineage.grade == Grade.clean:
             continue
-        place = place_of(origin.folder or folder.path)  # It has none if the run was only moved.
+        place = Path(origin.folder or folder.path)  # It has none if the run was only moved.
         if depth > MAX_ORIGINS or not is_there(place / "run.json"):
             return f"may be doubtful, since it began from a run that cannot be followed to {place}"
         theirs = RunFolder(place)

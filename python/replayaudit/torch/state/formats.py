@@ -6,7 +6,7 @@ that a caller names. Tensors are read only when they are used.
 
 import io
 import pickle
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from enum import Enum
 from functools import cached_property, partial
 from pathlib import Path
@@ -15,13 +15,10 @@ from typing import Any, BinaryIO, NamedTuple, cast
 import torch
 from torch import Tensor
 
-from replayaudit.record.files import read_file, reading
-from replayaudit.storage import Place, Url
+from replayaudit.record.files import read_file
 from replayaudit.torch.internals import unpickling
 from replayaudit.torch.state import arrays
 
-#: Entries that lie this close together on a store are fetched with one request, up to that size.
-_MOST_SKIPPED_BYTES, _MOST_FETCHED_BYTES = 1 << 20, 64 << 20
 _METADATA_CLASSES = {
     "pathlib": {"PosixPath"},
     "pathlib._local": {"PosixPath"},
@@ -63,17 +60,9 @@ def load(file: Path | io.IOBase | BinaryIO, classes: Sequence[Any] = (), **optio
         return arrays.made_real(torch.load(cast(Any, file), weights_only=True, **options), {})
 
 
-def at_hand(file: BinaryIO, start: int, length: int) -> tuple[BinaryIO, int]:
-    """A file in which that part costs little to read again or out of order, and its start there."""
-    if isinstance(file, io.BufferedReader | io.BytesIO):
-        return file, start
-    file.seek(start)
-    return io.BytesIO(file.read(length)), 0
-
-
 def load_part(file: BinaryIO, start: int, length: int) -> Any:
     """`load` onto the CPU, for one of several things that were saved into one file."""
-    window = _Window(*at_hand(file, start, length), length)
+    window = _Window(file, start, length)
     try:
         return load(window, map_location="cpu")
     except Exception:
@@ -126,20 +115,17 @@ def _member_of(kind: Any, name: str) -> Enum:
     return kind[name]
 
 
-def read_torch(path: Place, classes: Sequence[Any] = ()) -> Any:
-    """Loads a file that `torch.save` wrote. From a store, all of it is read at once."""
-    if isinstance(path, Path):
-        return load(path, classes, map_location="cpu", mmap=True)
-    with reading(path) as file:
-        return load(file, classes, map_location="cpu")
+def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
+    """Loads a file that `torch.save` wrote."""
+    return load(path, classes, map_location="cpu", mmap=True)
 
 
-def read_metadata(path: Place) -> Any:
+def read_metadata(path: Path) -> Any:
     """Loads the index of a folder that `torch.distributed.checkpoint` wrote."""
     return _MetadataUnpickler(io.BytesIO(read_file(path / ".metadata"))).load()
 
 
-def read_distributed(path: Place) -> dict[str, Any]:
+def read_distributed(path: Path) -> dict[str, Any]:
     """All of a `Distributed`."""
     return dict(Distributed(path))
 
@@ -155,16 +141,13 @@ class Distributed(Mapping[str, Any]):
 
     Each tensor is given as a function that takes offsets and sizes, and reads that part. Entries
     that cannot be loaded safely are left out. A large job's folder has entries for every rank, so a
-    read-back takes `only` its own, and reads them in the order that `plan` gives.
+    read-back takes `only` its own.
     """
 
-    def __init__(self, path: Place) -> None:
+    def __init__(self, path: Path) -> None:
         metadata = read_metadata(path)
         self._path, self._entries = path, metadata.state_dict_metadata
         self._places = {(i.fqn, *(i.offset or ())): at for i, at in metadata.storage_data.items()}
-        #: On a store: the request that fetches each planned entry, and the last one's answer.
-        self._requests: dict[_Span, list[_Span]] = {}
-        self._fetched = _Span("", 0, 0), b""
 
     @cached_property
     def _all(self) -> dict[str, Any]:
@@ -185,7 +168,6 @@ class Distributed(Mapping[str, Any]):
         wanted = {*keys, *(key[:at] for key, at in dots)}
         found: dict[str, Any] = {k: partial(self._part, k) for k in self._entries if k in wanted}
         others = {self._span(k): k for k in found if not hasattr(self._entries[k], "chunks")}
-        self._join(others)
         for span, key in sorted(others.items()):
             try:
                 found[key] = self._load(span)
@@ -193,42 +175,13 @@ class Distributed(Mapping[str, Any]):
                 del found[key]
         return found
 
-    def plan(self, parts: Sequence[tuple[str, list[int], list[int]]]) -> list[int]:
-        """Takes the key, offsets and sizes of tensors' parts. Returns the order for reading."""
-        needs = [
-            [
-                self._span(key, chunk.offsets)
-                for chunk in getattr(self._entries.get(key), "chunks", ())
-                if len(chunk.offsets) == len(offsets)
-                if not offsets or overlap(offsets, sizes, chunk)
-            ]
-            for key, offsets, sizes in parts
-        ]
-        self._join(span for each in needs for span in each)
-        return sorted(range(len(parts)), key=needs.__getitem__)
-
-    def _join(self, spans: Iterable[_Span]) -> None:
-        request: list[_Span] = []
-        for span in sorted({*spans}) if isinstance(self._path, Url) else ():
-            is_near = request and span.start - request[-1].end <= _MOST_SKIPPED_BYTES
-            fits = is_near and span.end - request[0].start <= _MOST_FETCHED_BYTES
-            request = request if fits and span.file == request[0].file else []
-            request.append(span)
-            self._requests[span] = request
-
     def _span(self, key: str, offsets: Sequence[int] = ()) -> _Span:
         at = self._places[key, *offsets]
         return _Span(Path(at.relative_path).name, at.offset, at.offset + at.length)
 
     def _load(self, span: _Span) -> Any:
-        path, length = self._path / span.file, span.end - span.start
-        if isinstance(path, Path):
-            with reading(path) as file:
-                return load_part(file, span.start, length)
-        request = self._requests.get(span, [span])
-        if self._fetched[0] != (whole := request[0]._replace(end=request[-1].end)):
-            self._fetched = whole, read_file(path, whole.start, whole.end - whole.start)
-        return load_part(io.BytesIO(self._fetched[1]), span.start - whole.start, length)
+        with open(self._path / span.file, "rb") as file:
+            return load_part(file, span.start, span.end - span.start)
 
     def _part(self, key: str, offsets: list[int], sizes: list[int]) -> Tensor:
         entry, filled = self._entries[key], 0

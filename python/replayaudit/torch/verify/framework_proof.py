@@ -6,10 +6,8 @@ prune it. If the copy holds what the verifier would have saved, it is certified 
 
 import contextlib
 import copy
-import errno
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from fnmatch import fnmatch
 from pathlib import Path
@@ -25,13 +23,10 @@ from replayaudit.record.files import (
     copy_file,
     delete_file,
     delete_folder,
-    entries_in,
     files_in,
     is_folder,
-    make_folder,
 )
 from replayaudit.replay.inquest import Finding
-from replayaudit.storage import Place, Url, place_of
 from replayaudit.torch.checkpoint import foreign, keeping, ownership
 from replayaudit.torch.history import private_files
 from replayaudit.torch.history.proof_folder import OWN_FILES, ProofFolder
@@ -48,14 +43,13 @@ _SCORES = re.compile(
     r"|callbacks\..*\.(best_score|wait_count)$"
     r"|(scheduler|lr_schedulers\.\d+)\.(best|num_bad_epochs)$"
 )
-_COPIES_AT_ONCE = 32
 _UNREPEATABLE = (
     "all steps match, but the checkpoint holds a monitored metric that does not repeat, so nothing "
     "is proved or withdrawn. Monitor one that repeats; if this one should, use other hosts"
 )
 
 
-def folder_for(world: World, target: Place) -> ProofFolder:
+def folder_for(world: World, target: Path) -> ProofFolder:
     """Takes a folder for the proof of a framework's checkpoint. All ranks call it."""
     name, problem = "", ""
     try:
@@ -72,7 +66,7 @@ class CopyToProve:
     """A copy of the `target`, taken as the verifier starts. All ranks make the same calls."""
 
     def __init__(
-        self, world: World, target: Place, folder: ProofFolder, framework: foreign.Framework
+        self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
     ) -> None:
         self._world, self.proof, problem = world, Proof(world, folder, {}), ""
         self.path = path = folder.path / target.name
@@ -93,7 +87,7 @@ class CopyToProve:
         #: The checkpoint that the framework must load, or None to start at step 0.
         self.start = self._find_start(framework)
 
-    def _find_start(self, framework: foreign.Framework) -> Place | None:
+    def _find_start(self, framework: foreign.Framework) -> Path | None:
         """Passes over each copy after which the run's random state is unproved."""
         world, folder = self._world, self.proof.folder
         while proved := self.proof.start:
@@ -125,13 +119,13 @@ class CopyToProve:
 
         world = self._world
         if origin := foreign.as_rank_0_sees(world, look):
-            audited = foreign.as_rank_0_sees(world, lambda: ownership.is_audited(place_of(origin)))
-            is_clean = audited and foreign.earlier_grade(world, place_of(origin)) == Grade.clean
+            audited = foreign.as_rank_0_sees(world, lambda: ownership.is_audited(Path(origin)))
+            is_clean = audited and foreign.earlier_grade(world, Path(origin)) == Grade.clean
             if is_clean or not self.proof.first_step:  # weights.py judges weights alone.
-                self.start = place_of(origin)
+                self.start = Path(origin)
                 keeping.hash_origin(world, self.start)
 
-    def begin(self, loaded: Place | None, step: int, setup: dict[str, str]) -> Proof:
+    def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
         """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
         self.proof = proof = Proof(self._world, self.proof.folder, setup)
         elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
@@ -177,17 +171,13 @@ class CopyToProve:
         self._matched = pending
         return True
 
-    def show_at(self, saved: Place) -> None:
+    def show_at(self, saved: Path) -> None:
         """Gives a script that goes on the files that it means to have `saved`, as links."""
 
         def link(file: str, name: str) -> None:
             with contextlib.suppress(FileExistsError):
                 Path(name).symlink_to(file)
 
-        if isinstance(saved, Url):  # It reads the run's own.
-            return
-        if isinstance(self.path, Url):
-            return _copy_folder(self.path, saved)
         shown = self.path.parents[1].resolve() / "being-proved"
         private_files.share(self.path, writable=False, at=shown)
         shutil.copytree(shown, saved, copy_function=link, dirs_exist_ok=True)
@@ -210,17 +200,17 @@ class CopyToProve:
         self.proof.folder.note_proved(self._matched.lineage)
 
 
-def _copy(target: Place, folder: ProofFolder) -> None:
+def _copy(target: Path, folder: ProofFolder) -> None:
     """The run may move the checkpoint aside at any time, but only once."""
 
-    def place() -> Place:
+    def place() -> Path:
         places = isolation.saves_of(target).items()
         return next((path for name, path in places if name.name == folder.target.name), target)
 
-    def copy_from(source: Place) -> None:
+    def copy_from(source: Path) -> None:
         notes = foreign.sidecar_folder(source)
         delete_folder(folder.path / notes.name)
-        _copy_folder(notes, folder.path / notes.name)
+        shutil.copytree(notes, folder.path / notes.name)
         if notes != source:  # It is a single file.
             copy_file(source, folder.path / source.name)
 
@@ -234,21 +224,7 @@ def _copy(target: Place, folder: ProofFolder) -> None:
         copy_from(moved)
 
 
-def _copy_folder(source: Place, target: Place) -> None:
-    def copy_one(name: str) -> None:
-        make_folder((target / name).parent, parents=True)
-        copy_file(source / name, target / name)
-
-    if isinstance(source, Path) and isinstance(target, Path):  # It keeps times, and follows links.
-        shutil.copytree(source, target)
-    elif names := [each.name for each in entries_in(source, deep=True)]:
-        with ThreadPoolExecutor(_COPIES_AT_ONCE, "replayaudit copy") as threads:
-            list(threads.map(copy_one, names))
-    else:
-        raise FileNotFoundError(errno.ENOENT, "No such folder", str(source))
-
-
-def _keep_only_compared(path: Place, framework: foreign.Framework) -> str:
+def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
     """Deletes the files that a proof does not compare. Objects to any that a restart may need."""
     names = ownership.stamps(path).keys() - {checkpoint.MANIFEST, checkpoint.DAMAGED}
     for name in sorted(names) if is_folder(path) else ():

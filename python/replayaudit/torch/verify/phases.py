@@ -7,12 +7,12 @@ resume each from where the run's process did.
 
 import contextlib
 from collections.abc import Sequence
+from pathlib import Path
 
 from torch import nn
 
 from replayaudit.digest import draw
 from replayaudit.record.files import files_in, is_there
-from replayaudit.storage import Place, place_of
 from replayaudit.torch.history import private_files
 from replayaudit.torch.history.proof_folder import AGAIN, clean_copies
 from replayaudit.torch.history.step_log import FRAMEWORK, StepLog, unproved
@@ -23,7 +23,7 @@ from replayaudit.torch.provenance.weights import audited_folders
 from replayaudit.torch.verify import isolation
 
 #: The folder of each audit that a verifier has passed over.
-_passed_over: list[Place] = []
+_passed_over: list[Path] = []
 #: The checkpoint that each of those has resumed a framework from, or "".
 _starts: list[str] = []
 #: For each that has resumed and ended: a hash of its last weights on this rank. Otherwise 0.
@@ -40,9 +40,9 @@ class EarlierPhase(Exception):
     """The `failure` of an audit that a verifier passes over."""
 
 
-def begin(folder: Place | str) -> list[int]:
+def begin(folder: Path | str) -> list[int]:
     """Counts an audit. Returns how many came before it: in other folders, and in its own."""
-    own = audited_folders.count(place := place_of(folder).resolve())
+    own = audited_folders.count(place := Path(folder).resolve())
     audited_folders.append(place)
     _starts.append("")
     _ends.append(0)
@@ -50,7 +50,7 @@ def begin(folder: Place | str) -> list[int]:
     return [len(audited_folders) - own - 1, own]
 
 
-def note_start(path: Place | None) -> None:
+def note_start(path: Path | None) -> None:
     _starts[-1] = str(path or "")
 
 
@@ -71,13 +71,13 @@ def earlier() -> tuple[list[str], list[int]]:
     return _starts[:-1], _ends[:-1]
 
 
-def start_in_a_verifier(asked: Place | None) -> Place | None:
+def start_in_a_verifier(asked: Path | None) -> Path | None:
     """Where an earlier phase begins."""
     if len(_runs_starts) < len(audited_folders):
         return asked
     runs = _runs_starts[len(audited_folders) - 1]
-    _starts[-1] = runs if runs and _repeats_starts and is_there(place_of(runs)) else ""
-    return place_of(runs) if _starts[-1] else None
+    _starts[-1] = runs if runs and _repeats_starts and is_there(Path(runs)) else ""
+    return Path(runs) if _starts[-1] else None
 
 
 def repeated_starts() -> list[str]:
@@ -85,7 +85,7 @@ def repeated_starts() -> list[str]:
     return list(filter(None, _starts[: len(_runs_starts)]))
 
 
-def with_another_end() -> Place | None:
+def with_another_end() -> Path | None:
     """The folder of a phase that was resumed as in the run, but did not end with the run's weights.
 
     An audited restart may have other bits than this verifier's, which is the framework's own.
@@ -98,7 +98,7 @@ def with_another_end() -> Place | None:
 
 def precedes(order: str) -> bool:
     """Whether the run made the newest audit before the one that wrote the checkpoint to prove."""
-    target, folder = place_of(order).resolve(), audited_folders[-1]
+    target, folder = Path(order).resolve(), audited_folders[-1]
     # If that cannot be told, this audit takes the order, and says what is wrong with it.
     with contextlib.suppress(ValueError, OSError), private_files.real_files():
         name = target if isolation.is_of_a_loop(target) else isolation.to_prove(target)
@@ -111,7 +111,7 @@ def precedes(order: str) -> bool:
     return False
 
 
-def _read_runs_starts(target: Place) -> None:
+def _read_runs_starts(target: Path) -> None:
     global _repeats_starts
     with contextlib.suppress(ValueError, OSError):
         copies = clean_copies(target)
@@ -121,10 +121,10 @@ def _read_runs_starts(target: Place) -> None:
         _repeats_starts = any(each.startswith(AGAIN) for each in copies)
 
 
-def one_that_was_restarted(own: Place) -> Place | None:
+def one_that_was_restarted(own: Path) -> Path | None:
     """The folder of an earlier phase whose restart no try can repeat, so its bits are unknown."""
     if _runs_starts:
-        starts = map(place_of, filter(None, _runs_starts))
+        starts = map(Path, filter(None, _runs_starts))
         return next((each.parent for each in starts if not is_there(each)), None)
     for folder in (each for each in _passed_over if each != own.resolve()):
         with contextlib.suppress(ValueError, OSError), private_files.real_files():
