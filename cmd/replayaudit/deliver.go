@@ -154,6 +154,9 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 			c.Screening, _ = api.JSON(chosen.Screening)
 		}
 	}
+	if planned := status.Activity.GetPlannedSteps(); d.q.atStep == nil && chosen.Step < planned {
+		c.Meaning += fmt.Sprintf(" The script ended its training early, at step %d of %d.", chosen.Step, planned)
+	}
 	// Only now are all of the checkpoint's files hashed, so that damage in the meantime counts too.
 	digest, err := draft.Publish(c, func() error {
 		now, _, err := d.choose(ctx, folder, false)
@@ -202,7 +205,7 @@ func (d deliverer) choose(ctx context.Context, folder string, quick bool) (*api.
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = d.whyNotFinal(ctx, folder, last, status.Runs[0]); err != nil {
+	if err = d.whyNotFinal(folder, last, status.Runs[0]); err != nil {
 		return nil, nil, err
 	}
 	unproved := chosen.Unproved
@@ -221,7 +224,7 @@ func (d deliverer) choose(ctx context.Context, folder string, quick bool) (*api.
 }
 
 // whyNotFinal returns an error unless the offer is of the step that was asked for, or else the end of the run.
-func (d deliverer) whyNotFinal(ctx context.Context, folder string, last *api.NewestCleanResponse, run *api.RunStatus) error {
+func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run *api.RunStatus) error {
 	const see = "'replayaudit checkpoints' lists the run's, with their grades"
 	if step := d.q.atStep; step != nil {
 		if !last.Available || last.Step != *step {
@@ -231,11 +234,10 @@ func (d deliverer) whyNotFinal(ctx context.Context, folder string, last *api.New
 	}
 	later, err := client.CheckpointsAfter(folder, client.Point{Attempt: last.Attempt, Step: last.Step})
 	later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= last.Step })
-	fault, unanswered := d.faultAfter(ctx, last, run)
 	why := ""
 	switch doubt := client.DoubtAhead(last); {
-	case err != nil || unanswered != nil:
-		return cmp.Or(unanswered, err)
+	case err != nil:
+		return err
 	case doubt != nil && !doubt.LeftBehind:
 		return fmt.Errorf("the run is in doubt at %s: %s.\n    %s", describeStep(doubt.Newest), doubt.Newest.Doubt, waysToEnd(doubt))
 	case run.Halted != "":
@@ -250,8 +252,8 @@ func (d deliverer) whyNotFinal(ctx context.Context, folder string, last *api.New
 		why = fmt.Sprintf("the checkpoint of %s cannot be used: %s", describeStep(last.Lost[0]), last.Lost[0].Problem)
 	case run.Activity.GetState() != pb.Activity_ended:
 		why = "the job has not said that it has ended"
-	case fault > 0:
-		why = fmt.Sprintf("the job stopped for a fault in step %d", fault)
+	case !run.Activity.Finished:
+		why = "the job stopped without saying that training is complete, as after a fault, a signal or an exit"
 	case run.Step > last.Step:
 		why = fmt.Sprintf("the job came to step %d, and no checkpoint of that is on offer", run.Step)
 	case len(later) > 0:
@@ -263,23 +265,6 @@ func (d deliverer) whyNotFinal(ctx context.Context, folder string, last *api.New
 	}
 	return fmt.Errorf("%s may not be the run's final model: %s.\n    Let the job finish, or give --step %d to deliver that checkpoint all the same",
 		describeStep(last), why, last.Step)
-}
-
-// faultAfter returns the step of a fault that came after an offer, or 0. A job that stops says that it has ended.
-func (d deliverer) faultAfter(ctx context.Context, last *api.NewestCleanResponse, run *api.RunStatus) (step uint32, err error) {
-	all, err := client.AllVerdicts(ctx, d.run, askUpToDate(d.q, apiconnect.AuditClient.Verdicts))
-	note := func(attempt, at uint32) {
-		if attempt >= last.Attempt && at > last.Step {
-			step = at
-		}
-	}
-	for _, v := range all.GetVerdicts() {
-		note(v.Attempt, v.Step)
-	}
-	for _, c := range slices.Concat(run.Unresolved, run.Open) {
-		note(c.Work.GetAttempt(), c.Work.GetStep())
-	}
-	return step, err
 }
 
 // newestClean is the service's, but passes over the checkpoints after q.atStep, if that is set.

@@ -42,6 +42,9 @@ type heartbeats struct {
 	latest []heartbeat
 	// ended lists the hosts that said that the newest attempt has ended.
 	ended []string
+	// stopped is set if any of them did not say that training is complete. plannedSteps is what the last said.
+	stopped      bool
+	plannedSteps uint32
 	// listeningSince is when the silence timer was last reset, by a new attempt or a return to training.
 	listeningSince time.Time
 }
@@ -79,7 +82,7 @@ func (h *heartbeats) record(host string, report *pb.Report, now time.Time) {
 		return
 	}
 	if l.Attempt > h.newest.GetAttempt() {
-		h.ended, h.listeningSince = nil, now
+		h.ended, h.stopped, h.listeningSince = nil, false, now
 	}
 	if isAfter(l, h.newest) {
 		h.newest, h.needed = &pb.Point{Attempt: l.Attempt, Step: l.Step}, hostsNeeded(report.Hosts)
@@ -88,7 +91,7 @@ func (h *heartbeats) record(host string, report *pb.Report, now time.Time) {
 		h.latest = append(slices.DeleteFunc(h.latest, func(b heartbeat) bool { return b.host == host }), heartbeat{host, now})
 		h.latest = h.latest[max(0, len(h.latest)-h.needed):]
 	} else if len(h.ended) < h.needed && !slices.Contains(h.ended, host) {
-		h.ended = append(h.ended, host)
+		h.ended, h.stopped, h.plannedSteps = append(h.ended, host), h.stopped || !report.Finished, report.PlannedSteps
 	}
 }
 
@@ -121,7 +124,9 @@ func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now t
 	switch state := recorded.GetState(); {
 	case state == pb.Activity_ended && !isAfter(reached, recorded):
 	case h.needed > 0 && len(h.ended) >= h.needed && h.newest.Attempt == reached.Attempt:
-		return change(pb.Activity_ended, now)
+		end := change(pb.Activity_ended, now)
+		end.Finished, end.PlannedSteps = !h.stopped, h.plannedSteps
+		return end
 	case state == pb.Activity_ended, state == pb.Activity_silent && now.Sub(heardAt) < silentAfter:
 		h.listeningSince = now
 		return change(pb.Activity_training, now)
@@ -286,10 +291,13 @@ func (s *server) End(ctx context.Context, request *api.EndRequest) (*api.EndResp
 		if response.Activity = cmp.Or(r.activity, &pb.Activity{}); response.Activity.State == pb.Activity_training {
 			return nil
 		}
-		reached := r.reached()
+		reached, before := r.reached(), response.Activity
 		response.Activity = &pb.Activity{
 			State: pb.Activity_ended, Attempt: reached.Attempt, Step: reached.Step, Since: timestamppb.Now(), Operator: caller.Name,
 			ByOperator: true,
+		}
+		if !isAfter(reached, before) { // Only the job can say that it has finished.
+			response.Activity.Finished, response.Activity.PlannedSteps = before.Finished, before.PlannedSteps
 		}
 		return response.Activity
 	})

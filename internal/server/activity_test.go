@@ -82,3 +82,27 @@ func TestALastReportThatComesAheadOfTheOtherHostsIsNotLost(t *testing.T) {
 		t.Errorf("it is %s, so its agent deletes it, though it has not counted towards the run's end", outcome)
 	}
 }
+
+func TestARunIsFinishedOnlyIfEachHostThatEndsItSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, firstHostHasFinished := range []bool{true, false} {
+		n := startNode(t, openLedger(t), server.Config{})
+		n.certify(t.TempDir(), 100, pb.Grade_clean)
+		last := fixture.Reports("run", 100, pb.Grade_clean, nil)
+		for i, e := range last {
+			e.GetReport().Ended, e.GetReport().Finished, e.GetReport().PlannedSteps = true, i > 0 || firstHostHasFinished, 120
+		}
+		fixture.Eventually(t, "the run has ended", func() bool {
+			for _, e := range last {
+				n.submit(e)
+			}
+			response, err := n.Status(t.Context(), &api.StatusRequest{Run: "run"})
+			return err == nil && response.Runs[0].Activity.GetState() == pb.Activity_ended
+		})
+		again, err := n.End(t.Context(), &api.EndRequest{Run: "run"})
+		fixture.Must(t, err)
+		if a := again.Activity; a.Finished != firstHostHasFinished || a.PlannedSteps != 120 {
+			t.Errorf("the first host said finished=%v, and the run's end is %v", firstHostHasFinished, a)
+		}
+	}
+}

@@ -690,3 +690,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Without root, a verifier could not write beneath another group's folder](a-verifier-cannot-write-beneath-another-groups-folder.md)
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)
+- [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)

@@ -10,7 +10,7 @@ import sys
 from typing import Any
 
 try:
-    from replayaudit.torch import adapters
+    from replayaudit.torch import adapters, leaving
 except ModuleNotFoundError as error:
     if error.name != "torch":
         raise
@@ -31,6 +31,7 @@ def main(argv: list[str], **options: Any) -> None:
     else:
         sys.path[0] = os.path.dirname(os.path.realpath(sys.argv[0]))
         runpy.run_path(sys.argv[0], run_name="__main__")
+    leaving.script_has_returned.set()
 
 
 if __name__ == "__main__":

@@ -57,6 +57,21 @@ def test_a_script_that_evaluates_in_training_mode_and_just_exits_is_delivered(tm
     assert saved and all(each.equal(loaded[name]) for name, each in saved.items())
 
 
+@pytest.mark.parametrize("how", ["signal", "exit"])
+def test_a_script_that_is_preempted_is_not_delivered_as_finished(tmp_path, service, how):
+    edits = {"accelerator.end_training()": "sys.exit()" * (how == "exit"), "STEPS:": "3:"}
+    if how == "signal":
+        warned = "(s := __import__('signal')).signal(15, lambda *_: 0), accelerator.is_last_process"
+        edits["accelerator.save_state()"] = (
+            f"{warned} and s.raise_signal(15), accelerator.save_state()"
+        )
+    done = run_to_its_exit(tmp_path, service, edits)
+    assert done.returncode == 0, done.stderr
+    service.catch_up(tmp_path / "spools")
+    given = service.command("deliver", tmp_path / "out", tmp_path / "m", "--accept", "screened")
+    assert given.returncode == 1 and "--step 3" in given.stderr
+
+
 def test_a_restarted_loop_with_dropout_and_a_plain_loader_is_proved(tmp_path, service):
     edits = {
         ", generator=torch.Generator()": "",

@@ -103,15 +103,21 @@ def start_heartbeat(world: World) -> None:
         threading.Thread(target=beat, name="replayaudit heartbeat", daemon=True).start()
 
 
-def report_end(world: World) -> None:
-    """Tells the service that the job has ended on purpose, so that its silence raises no alert."""
-    report_own_end(world, world.tally.take(chips=1)["chips"])
+def report_end(world: World, finished: bool = False, planned_steps: int = 0) -> None:
+    """Tells the service that the job has ended on purpose, so that its silence raises no alert.
+
+    It counts as a stop, unless every rank says that training is `finished`.
+    """
+    sums = world.tally.take(chips=1, stopped=not finished)
+    report_own_end(world, sums["chips"], not sums["stopped"], planned_steps)
 
 
-def report_own_end(world: World, chips_counted: int) -> None:
+def report_own_end(
+    world: World, chips_counted: int, finished: bool = False, planned_steps: int = 0
+) -> None:
     """Like `report_end`, but it waits for no other rank."""
     if mine := _report_of(world, chips_counted, None):
-        mine.ended = True
+        mine.ended, mine.finished, mine.planned_steps = True, finished, planned_steps
         # A short job may have saved only weights, which are in doubt until its chips are known.
         launch = None if world.has_sent_launch else _launch_for(world, mine)
         world.spool.report(mine, launch=launch)

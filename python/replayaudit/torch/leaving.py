@@ -1,12 +1,17 @@
-"""For a script that leaves its loop without asking for the next step, as by `break` or `zip`.
+"""Finds out how a script has left its loop: by an error, after a signal, or at its own end.
 
-The audit hears of that only as its generator is freed, or as Python exits. Python tells neither
-why it was called, and drops what either raises.
+If it does not ask for the next step, as after `break` or `zip`, the audit hears of that only as its
+generator is freed, or as Python exits. Python tells neither why it was called, and drops what
+either raises.
 """
 
+import contextlib
+import functools
 import gc
 import inspect
 import os
+import signal
+import socket
 import sys
 import threading
 from collections.abc import Callable
@@ -15,6 +20,55 @@ from typing import NoReturn
 
 #: How long a rank that leaves by an error waits for the others. They may be waiting for its end.
 BRIEF_WAIT_S = 5.0
+#: The launcher sets it once the script has run its last line.
+script_has_returned = threading.Event()
+#: With these, schedulers and people ask a job to save and go.
+_WARNINGS = {
+    getattr(signal, f"SIG{each}") for each in ["TERM", "INT", "HUP", "USR1", "USR2", "XCPU"]
+}
+
+
+class Signals:
+    """Notes the signals that the script's handlers get, and leaves those handlers as they are.
+
+    Python writes each one's number to a descriptor. A process has only one, which an event loop may
+    want. Without it, a script that handles such a signal counts as having had it.
+    """
+
+    def __init__(self) -> None:
+        self._reader, self._writer = _sockets_of(os.getpid())
+        self._has_come = False
+        self._read()  # Those were for an earlier audit.
+        self._replace(-1)
+
+    def may_have_come(self) -> bool:
+        if not self._replace(self._writer.fileno()):
+            handlers = {signal.getsignal(each) for each in _WARNINGS} - {signal.default_int_handler}
+            self._has_come |= any(map(callable, handlers))
+        self._has_come |= not _WARNINGS.isdisjoint(self._read())
+        return self._has_come
+
+    def _read(self) -> bytes:
+        numbers = b""
+        with contextlib.suppress(BlockingIOError):
+            while more := self._reader.recv(4096):
+                numbers += more
+        return numbers
+
+    def _replace(self, descriptor: int) -> bool:
+        """Returns whether that was the process's. Any other is left in its place."""
+        if threading.current_thread() is not threading.main_thread():
+            return False
+        found = signal.set_wakeup_fd(self._writer.fileno(), warn_on_full_buffer=False)
+        if found != descriptor:
+            signal.set_wakeup_fd(found, warn_on_full_buffer=False)
+        return found == descriptor
+
+
+@functools.cache
+def _sockets_of(_pid: int) -> tuple[socket.socket, socket.socket]:
+    """They are never closed, or a signal might be written into a file that has got that number."""
+    return socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
 
 
 def before_exit(function: Callable[[], None]) -> None:

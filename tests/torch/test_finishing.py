@@ -1,0 +1,74 @@
+"""Only the loop's owner says that a run has finished, and plain `deliver` needs that."""
+
+import signal
+import socket
+import subprocess
+
+import pytest
+import torch
+
+from replayaudit.torch.leaving import Signals
+from tests.support.service import BINARY
+from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
+
+
+def ends(me, how, last):
+    """It plans 6 steps. A signal or a fault comes to rank 1 alone."""
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    signal.signal(signal.SIGTERM, lambda *_: None)
+
+    def strike(result):
+        if (how, me.rank, NOW["step"], NOW["strikes"]) == ("fault", 1, last, 0):
+            flip(result, 22)
+
+    override("aten::sqrt", after=strike)
+    for rows in me.steps(model, optimizer, 6):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if NOW["step"] == last and how != "fault":
+            if (how, me.rank) == ("signal", 1):
+                signal.raise_signal(signal.SIGTERM)
+            try:
+                if how == "error":
+                    raise EOFError
+                return me.audit.finish()
+            except EOFError:
+                return me.audit.finish()
+
+
+def deliver(got, *flags):
+    command = BINARY, "deliver", got.folder, got.folder.parent / "m", "--accept", "screened"
+    return subprocess.run([*command, *flags], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("how", ["fault", "signal", "error"])
+def test_a_run_that_has_only_stopped_is_delivered_only_by_its_step(tmp_path, how):
+    got = run(tmp_path, ends, how, 3, on_error="stop")
+    assert got.recommended_if_doubtful == 3
+    assert not got.ask("status")["runs"][0]["activity"].get("finished")
+    assert deliver(got).returncode == 1
+    if how != "fault":
+        assert "without saying that training is complete" in deliver(got).stderr
+        assert deliver(got, "--step", "3").returncode == 0
+
+
+@pytest.mark.parametrize(("how", "last"), [("early stop", 3), ("signal", 6)])
+def test_an_early_stop_finishes_a_run_and_so_does_its_last_step(tmp_path, how, last):
+    done = deliver(run(tmp_path, ends, how, last, ranks=2))
+    assert done.returncode == 0, done.stderr
+    assert ("at step 3 of 6" in done.stdout) == (last == 3)
+
+
+def test_an_event_loop_keeps_its_descriptor_and_a_handler_then_counts_as_a_signal():
+    reader, writer = socket.socketpair()
+    writer.setblocking(False)
+    before = signal.set_wakeup_fd(writer.fileno()), signal.signal(signal.SIGUSR1, lambda *_: None)
+    try:
+        assert Signals().may_have_come()
+    finally:
+        kept = signal.set_wakeup_fd(before[0])
+        signal.signal(signal.SIGUSR1, before[1])
+    assert kept == writer.fileno()
+    reader.close(), writer.close()
