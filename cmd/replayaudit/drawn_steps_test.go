@@ -50,6 +50,15 @@ func TestAHostTestWithoutAReplayOnThatHostHasNoOutcome(t *testing.T) {
 	expect(t, r.testHost("s0", "s0"), exitUsage, "no outcome", "the log has a gap")
 }
 
+func TestAHostThatMatchesOnlySomeUpdatesDoesNotPassItsTest(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t)
+	for step := 2; step <= 50; step += 2 {
+		r.steer(fmt.Sprint("unmatched-", step))
+	}
+	expect(t, r.testHost("s0", "s0"), exitUsage, "no outcome", "left another weight")
+}
+
 func TestIdleSparesThatFindAnErrorSendTheJobBackToBeforeTheEarliest(t *testing.T) {
 	t.Parallel()
 	for _, spares := range []string{"s0,s1", "s0"} {

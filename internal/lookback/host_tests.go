@@ -34,7 +34,7 @@ func TestHost(ctx context.Context, c Config, host string, period time.Duration) 
 		return nil, err
 	}
 	c.Say(fmt.Sprintf("Host %s replays the logged steps of %s for %s.", host, chip.Name, period))
-	var difference, problem string
+	var difference, unmatched, problem string
 	steps, chips := 0, map[string]bool{}
 	err = c.replayDrawn(ctx, chip, chip.Steps, period, func(r *pb.ReplayResult) bool {
 		own := slices.DeleteFunc(teamOf(r), func(each *pb.Chip) bool { return each.GetHost() != host })
@@ -43,10 +43,10 @@ func TestHost(ctx context.Context, c Config, host string, period time.Duration) 
 			problem = fmt.Sprintf("a replayer ran on host %q", r.Replayer.GetHost())
 		case r.RanOtherwise:
 			difference = fmt.Sprintf("%s says: %s", describeTeam(r), r.Problem)
+		case r.Unmatched || r.Got != r.Claimed && (r.Problem != "" || !r.LoggedAllItRead):
+			unmatched = fmt.Sprintf("it did not match %s, which may not be its fault: %s", pointOf(r.At), cmp.Or(r.Problem, "the step read something that is not in the log"))
 		case r.Problem != "" || r.Got == "":
 			problem = "a replayer says: " + r.Problem
-		case r.Got != r.Claimed && !r.LoggedAllItRead:
-			problem = "a step read something that is not in the log"
 		case r.Got != r.Claimed:
 			difference = fmt.Sprintf("%s got another result than %s logged for %s", describeTeam(r), chip.Name, pointOf(r.At))
 		default:
@@ -57,8 +57,8 @@ func TestHost(ctx context.Context, c Config, host string, period time.Duration) 
 		}
 		return difference != ""
 	})
-	if difference == "" && (err != nil || steps == 0) {
-		return nil, fmt.Errorf("the test of host %s has no outcome: %s", host, cmp.Or(problem, fmt.Sprint(err)))
+	if difference == "" && (err != nil || steps == 0 || unmatched != "") {
+		return nil, fmt.Errorf("the test of host %s has no outcome: %s", host, cmp.Or(unmatched, problem, fmt.Sprint(err)))
 	}
 	// The chip that hangs, or was not started, may be the faulty one.
 	if usual := chipsOfAHost(c.Folder, chip, host); difference == "" && len(chips) < usual {

@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` trained on though two verifiers agreed against the run](supervise-trains-on-though-two-verifiers-agree.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`supervise` went blind once its credential had expired](supervise-is-blind-once-its-key-expires.md)
+- [`test-host` passed a host that got updates wrong](test-host-passes-a-host-that-erred-in-updates.md)
 - [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
 - [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)
 - [`verify --follow` deleted the clean copies of earlier training](follow-deletes-earlier-training.md)
@@ -253,6 +254,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone suspect cast no doubt on other runs](a-suspect-casts-no-doubt-on-other-runs.md)
 - [A lone suspect's later steps were recommended](kept-suspects-steps-are-recommended.md)
 - [A long cut starved the check of the promises](a-long-cut-starves-the-check-of-the-promises.md)
+- [A look back cleared a wrong average, and a wrong buffer](a-look-back-clears-a-wrong-average-or-buffer.md)
+- [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
 - [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)

@@ -13,7 +13,7 @@
 | **Follow storages, log small calls, and read the source for the rest** | Chosen |
 
 A dispatch mode is on outside micro-batches, while a job has a log. It marks each storage with the calls that it came from. A small call is copied, and is logged only once a batch, the state, another rank or Python gets its result, so no flow in Python matters for it.
-A call that reads a weight, or over 1 MiB, marks its results as not replayed. If Python reads one, [the source](../../python/replayaudit/torch/history/feedback.py) must show that the number ends in a report. Every use that is not on its list keeps the doubt.
+A call that reads a weight, or over 1 MiB, marks its results as not replayed. If Python reads one, the source had to show that the number ends in a report. [That rule was later dropped](a-wrong-score-that-stops-training-is-cleared.md).
 
 A checkpoint of step k may hold what followed that step, and step k + 1 may never be logged, as when it names the chip. So the record of update k and that of gradient k + 1 both have what lay between them. Holding back the first record until the next gradient worked too, but a job that was killed after a checkpoint lost that step.
 The old guard against late writes to a shard missed one before an unlogged step, and left out jobs with master weights. The replay of updates shows both, so it is gone.

@@ -4,7 +4,9 @@ import shutil
 from functools import partial
 
 import pytest
+import torch
 
+from replayaudit.torch.adapters import reporters
 from tests.frameworks.test_megatron import Megatron
 from tests.frameworks.test_titan import Titan
 from tests.frameworks.test_trainer_fsdp import use_fsdp
@@ -84,17 +86,58 @@ def test_a_replayer_matches_the_short_last_step_of_an_epoch(tmp_path, service):
     assert found == dict.fromkeys(range(1, 13), "matches")
 
 
-@pytest.mark.parametrize("schedule", ["linear", "greedy"])
-def test_an_evaluation_of_trainer_keeps_the_doubt_only_if_its_rate_goes_by_it(
-    tmp_path, service, schedule
+@pytest.mark.parametrize("use", ["", "metric_for_best_model='loss', lr_scheduler_type='greedy',"])
+def test_an_evaluation_of_trainer_keeps_the_doubt_unless_stock_classes_only_report_it(
+    tmp_path, service, use
 ):
-    evaluates = "eval_strategy='steps', eval_steps=6, metric_for_best_model='loss',"
     edits = {
-        "save_steps=3,": f"save_steps=6, {evaluates} lr_scheduler_type='{schedule}',",
+        "save_steps=3,": f"save_steps=6, eval_strategy='steps', eval_steps=6, {use}",
         "=texts)": "=texts, eval_dataset=texts[:6])",
         "trainer.train()": "metrics = trainer.train().metrics; metrics['rows'] = len(texts)",
     }
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
     assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 8)
-    assert (found[5], found[6] == "matches") == ("matches", schedule == "linear")
+    assert (found[5], found[6] == "matches") == ("matches", not use)
+
+
+def test_only_stock_classes_with_no_metric_to_go_by_are_known_to_report(tmp_path):
+    import lightning
+    import transformers
+
+    def of_trainer(kind=transformers.Trainer, arguments=None, **options):
+        args = transformers.TrainingArguments(str(tmp_path), use_cpu=True, **arguments or {})
+        return reporters.of_trainer(kind(torch.nn.Linear(1, 1), args, **options))
+
+    def of_lightning(*callbacks):
+        trainer = lightning.Trainer(default_root_dir=tmp_path, callbacks=[*callbacks])
+        return reporters.of_lightning(trainer)
+
+    assert "transformers" in of_trainer()
+    assert not of_trainer(type("Trainer", (transformers.Trainer,), {}))
+    assert not of_trainer(arguments={"metric_for_best_model": "loss"})
+    assert not of_trainer(callbacks=[transformers.EarlyStoppingCallback()])
+    assert not of_trainer(callbacks=[type("PrinterCallback", (transformers.PrinterCallback,), {})])
+    assert not of_trainer(compute_metrics=dict)
+    stock = lightning.pytorch.callbacks
+    assert "lightning" in of_lightning(stock.ModelCheckpoint(), stock.LearningRateMonitor())
+    assert not of_lightning(stock.ModelCheckpoint(monitor="score"))
+    assert not of_lightning(stock.EarlyStopping("score"))
+    assert not of_lightning(stock.LambdaCallback())
+
+
+@pytest.mark.parametrize("use", ["self.log('score', score, sync_dist=True)", "score.item()"])
+def test_a_validation_of_lightning_keeps_the_doubt_if_the_module_reads_its_score(
+    tmp_path, service, use
+):
+    step = f"score = self.llama(tokens, labels=tokens).loss; {use}"
+    edits = {
+        "    def configure_": f"    def validation_step(self, tokens): {step}\n    def configure_",
+        "shuffle=True))": "shuffle=True), DataLoader(TEXT.unfold(0, 16, 3)[:6], batch_size=2))",
+        "max_epochs=4,": "max_epochs=2, num_sanity_val_steps=0,",
+    }
+    job = Job(tmp_path, service, edited(EXAMPLES / "lightning_fit.py", tmp_path, edits))
+    assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 6)
+    uncleared = [step for step, each in found.items() if each != "matches"]
+    assert uncleared == ([3, 4, 6] if use == "score.item()" else [])

@@ -4,12 +4,9 @@ doubt wherever training may go by it."""
 import contextlib
 import ctypes
 import math
-import runpy
-import sys
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,7 +15,6 @@ import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from replayaudit.torch.history import feedback
 from tests.torch.logged_jobs import spoil
 from tests.torch.small_jobs import DDP, NOW, batch, mlp
 from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
@@ -56,11 +52,13 @@ def test_small_work_is_replayed_wherever_its_results_go(tmp_path):
     assert all("gives other bits here" in found[step] for step in doubted(found))
 
 
-def evaluates(me, _, steers):
+def evaluates(me, _, declared):
     """Its rate follows a formula, and it reports every step's loss and every evaluation."""
     model, history, best = DDP(nn.Linear(32, 32)), [], math.inf
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
-    plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer) if steers else None
+    is_replayer = "REPLAYAUDIT_LOOK_BACK" in os.environ
+    is_declared = declared == ("only for the look back" if is_replayer else "only for the job")
+    options = LOGGED | {"evaluations_only_reported": is_declared}
 
     def gradient(rows):
         (loss := model(rows).square().mean()).backward()
@@ -71,7 +69,7 @@ def evaluates(me, _, steers):
             dist.all_reduce(total := sum(model(batch(at, 9)).square().mean() for at in range(3)))
         return total.item() / 3
 
-    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **options), 1):
         optimizer.param_groups[0]["lr"] = 0.1 / step
         loss = me.gradient(gradient, rows)
         norm = nn.utils.clip_grad_norm_(model.parameters(), 1.0)
@@ -85,13 +83,40 @@ def evaluates(me, _, steers):
             if score < best:
                 best = score
                 print("the best so far", math.exp(best))
-        if step == 4 and plateau:
-            plateau.step(model(rows).sum().detach())
 
 
-@pytest.mark.parametrize(("steers", "steps"), [(False, []), (True, [2, 3, 4, 5])])
-def test_an_evaluation_keeps_the_doubt_only_if_a_scheduler_may_go_by_it(tmp_path, steers, steps):
-    assert doubted(looked_back(tmp_path, evaluates, steers)) == steps
+@pytest.mark.parametrize(
+    ("declared", "steps"),
+    [("never", [2, 3, 4, 5]), ("only for the job", []), ("only for the look back", [])],
+)
+def test_an_evaluation_keeps_the_doubt_unless_it_is_declared_only_reported(
+    tmp_path, declared, steps
+):
+    found = looked_back(tmp_path, evaluates, declared)
+    assert doubted(found) == steps
+    assert all("REPLAYAUDIT_EVALUATIONS_ONLY_REPORTED=1" in found[step] for step in steps)
+
+
+def adds_up_its_losses(me, _):
+    model, total = DDP(nn.Linear(32, 32)), torch.zeros(())
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    def gradient(rows):
+        (loss := model(rows).square().mean()).backward()
+        return loss
+
+    for step, rows in enumerate(me.steps(model, optimizer, 100, **LOGGED), 1):
+        loss = me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        total += (loss * 4).detach().sqrt()
+        if step == 99:
+            dist.all_reduce(total)
+            print(total.item(), (loss * 4).item())
+
+
+def test_printing_the_training_loss_needs_no_declaration_however_long_it_is_added_up(tmp_path):
+    assert doubted(looked_back(tmp_path, adds_up_its_losses, stretches=[(1, 0, 100)])) == []
 
 
 def evaluates_its_shards(me, _):
@@ -99,7 +124,8 @@ def evaluates_its_shards(me, _):
     model = mlp()
     fully_shard(model[0])
     optimizer = torch.optim.AdamW(fully_shard(model).parameters())
-    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED), 1):
+    options = LOGGED | {"evaluations_only_reported": True}
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, **options), 1):
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
@@ -168,8 +194,6 @@ def goes_by_a_model(me, _):
             dist.reduce(score := encoded(rows).mean(), 0)
             if me.rank == 0 and score.item() > 9:
                 optimizer.param_groups[0]["lr"] /= 2
-        if step == 19:
-            model.load_state_dict(model.state_dict())
         if step == 17:
             (thread := threading.Thread(target=encoded, args=[rows])).start()
             thread.join()
@@ -179,7 +203,7 @@ def goes_by_a_model(me, _):
 
 def test_a_pass_of_a_model_keeps_the_doubt_wherever_training_goes_by_it(tmp_path):
     found = looked_back(tmp_path, goes_by_a_model, stretches=[(1, 0, 30)])
-    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 19, 20, 21, 23, 25, 27, 29, 30]
+    assert doubted(found) == [2, 5, 8, 9, 11, 12, 14, 15, 17, 18, 20, 21, 23, 25, 27, 29, 30]
 
 
 def prepares_its_data(me, faults, way):
@@ -345,77 +369,3 @@ def test_a_wrong_change_of_a_shard_after_the_last_step_keeps_its_doubt(tmp_path,
     faults = [("h1", "aten::tanh", STEPS)]
     found = looked_back(tmp_path, changes_its_shard, has_masters, faults=faults)
     assert [step for step, each in found.items() if each != "matches"] == [STEPS]
-
-
-REPORTS = [
-    "print(f'{v.item():.3f}')",
-    "x = v.item(); past = []; past.append(x); wandb.log({'mean': sum(past) / len(past)})",
-    "got = {}\nfor name in 'ab': got[name] = v.item()\nwriter.add_scalar('a', got['a'], 1)",
-    "def score(): return math.exp(v.item())\nlogger.info('%s', score())",
-    "if (x := v.item()) < best:\n    best = x\n    torch.save(model.state_dict(), 'best')",
-    "def show(x, rows): print(x); train(rows)\nshow(v.item(), rows)",
-    "def score():\n    loss = v.item()\n    print(loss)\ndef step(loss): loss.backward()\nscore()",
-    "assert v.item() < 9",
-    "class Mean:\n    def note(self, x): print(x)\nmean = Mean(); mean.note(v.item())",
-    "if v.item() < best: kept = copy.deepcopy(model.state_dict())",
-]
-STEERS = [
-    "group['lr'] = v.item()",
-    "x = v.item()\nfor group in optimizer.param_groups: group['lr'] *= x",
-    "scheduler.step(v.item())",
-    "v.item() > best and scheduler.step()",
-    "for rows in data:\n    if v.item() > best: break\n    train(rows)",
-    "np.copyto(weights, v.item())",
-    "np.add(v.item(), 1, out=weights)",
-    "sampler.weights = [v.item()]",
-    "if v.item() > best: scheduler.step()",
-    "for rows in data:\n    if v.item() > best: continue\n    train(rows)",
-    "def score(): return math.exp(v.item())\nrows = data[int(score())]\ntrain(rows)",
-    "def gradient(loss): (loss * scale).backward()\nscale = v.item()",
-    "weights = [1]; sampler = Sampler(weights); weights[0] = v.item()",
-    "factor = v.item(); LambdaLR(optimizer, lambda step: factor)",
-    "def cut(): group['lr'] /= 2\nif v.item() > best: cut()",
-    "def check():\n    if v.item() < best: return\n    scheduler.step()\ncheck()",
-    "class Net:\n    def forward(self, x): return x * self.gain\n"
-    "    def tune(self): self.gain = v.item()\nNet().tune()",
-    "try:\n    if v.item() > best: raise ValueError\nexcept ValueError: scheduler.step()",
-    "def check(): assert v.item()\ntry: check()\nexcept AssertionError: scheduler.step()",
-    "torch.save(v.item(), 'cache'); train(torch.load('cache'))",
-    "from torch.utils.data import WeightedRandomSampler as Base\n"
-    "class Own(Base):\n    def refresh(self): self.weights = v.item()\nOwn([1], 1).refresh()",
-    "torch.manual_seed(v.item())",
-]
-
-
-class ReadError(BaseException):
-    pass
-
-
-@pytest.mark.parametrize("script", REPORTS + STEERS)
-def test_the_source_shows_whether_a_value_is_only_reported(tmp_path, monkeypatch, script):
-    # The other tests that this process has loaded are not files of this script.
-    readers, tests = feedback._other_readers, str(Path(__file__).parents[1])
-    others = lambda *given: {each for each in readers(*given) if not each.startswith(tests)}  # noqa: E731
-    monkeypatch.setattr(feedback, "_other_readers", others)
-
-    def read():
-        frames, frame = [], sys._getframe(1)
-        while frame.f_code.co_filename == str(path):
-            frames, frame = [*frames, frame], frame.f_back
-        raise ReadError(feedback.first_use(frames, feedback.Callers(), is_bulk="load" in script))
-
-    class Anything(list):
-        def __getattr__(self, _):
-            return self
-
-    (path := tmp_path / "script.py").write_text(script)
-    names = dict.fromkeys(("scheduler", "torch", "math", "logger", "np", "weights"), Anything())
-    names |= {
-        "v": SimpleNamespace(item=read),
-        "data": [0],
-        "Sampler": list,
-    }
-    with pytest.raises(ReadError) as raised:
-        runpy.run_path(str(path), names)
-    assert str(raised.value).startswith("script.py:") == (script in STEERS)
-    assert "cannot be followed" not in str(raised.value)

@@ -18,9 +18,11 @@ from torchtitan.training_engine import TrainingEngine
 from replayaudit.manager import StoppedError
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters import reporters
 from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.history.scores import reported_by
 from replayaudit.torch.kernels.operator import is_deterministic
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state.formats import Distributed
@@ -92,6 +94,7 @@ class AuditedTitan(Framework):
                 wrapped.append((self._checkpointer.purge_queue, "put"))
         with contextlib.ExitStack() as stack:
             stack.callback(self.audit.close)
+            stack.enter_context(reported_by(lambda: reporters.of_titan(self._trainer)))
             self.audit.refuse(self._unsupported())
             for owner, name in wrapped if not self.audit.failure else ():
                 wrapper = functools.partial(getattr(self, name), getattr(owner, name))

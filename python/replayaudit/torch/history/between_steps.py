@@ -2,8 +2,8 @@
 
 Each storage is marked with the calls that its values came from. Small calls are copied, and once a
 batch, the state or Python gets their results they are logged, for a replayer to make again. Larger
-work, such as any pass of a model, is not replayed. It keeps a step in doubt if training goes by it.
-So does work that was not followed, which sources.py finds.
+work, such as any pass of a model, is not replayed. It keeps a step in doubt if a batch or the state
+comes from it, or if Python reads it (scores.py). So does work that was not followed (sources.py).
 """
 
 import base64
@@ -18,11 +18,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch import Tensor, UntypedStorage
 
+from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.capture import new_threads
 from replayaudit.torch.capture.call import Call, digest_of, generator_for
@@ -30,11 +31,11 @@ from replayaudit.torch.capture.compiled import KERNELS
 from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.capture.overrides import Overrides
 from replayaudit.torch.capture.tracer import Tracer
-from replayaudit.torch.history import feedback
+from replayaudit.torch.history import scores
 from replayaudit.torch.history.sources import Source, Sources, is_whole, storages
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprints, local, tensors_in
-from replayaudit.torch.replay.script import is_the_scripts
+from replayaudit.torch.screen.held import Held
 from replayaudit.torch.state.training import State, resolved
 
 #: Under this, a step's record has the `Work` before its gradient, and its update's has that after.
@@ -42,6 +43,9 @@ KEY = "between steps"
 #: The most that is copied for one tensor, and the most that is logged in one record.
 MAX_CALLS, MAX_BYTES, MAX_SOURCES = 256, 4 << 20, 4096
 _MAX_CALL_BYTES = 1 << 20
+#: Calls on less than this each, as for a running loss, are worth logging in every step. They are
+#: logged once so many have added up, since a longer chain could not be replayed.
+_TINY_BYTES, _LONG_CHAIN = 1 << 10, 32
 #: These compute nothing. Those that make a new tensor are logged too, if there is room.
 _COPIES = re.compile(
     r"aten\.(_foreach_)?(copy|clone|_to_copy|cat|stack|index|index_select|gather|fill|zero"
@@ -56,7 +60,9 @@ _UPDATING = re.compile(
     r"/torch/(optim/optimizer|nn/utils/clip_grad|amp/grad_scaler)|/core/optimizer/"
 )
 _TOTAL_NORM = "aten.stack.default", "aten.linalg_vector_norm.default"
-_UNREPLAYED = "work between steps that is too large to replay, or was not followed"
+#: These only fill their first argument.
+_RECEIVES = re.compile(r"c10d\._?(all)?gather")
+UNREPLAYED = "work between steps that is too large to replay, or was not followed"
 _OVERWRITTEN = "a tensor that another thread, or code outside PyTorch, has written"
 #: It hands on a tensor that the host has just filled, as `torch.tensor` does.
 _FRESH = "aten.lift_fresh."
@@ -71,6 +77,8 @@ class KeptCall:
 
     call: Call
     size_bytes: int
+    #: Whether it only copies into the state, and so is left out if room is short.
+    is_spare: bool = False
     outputs: list[Fingerprint] = field(default_factory=list)
     is_logged: bool = False
 
@@ -96,7 +104,8 @@ class Work:
     calls: list[KeptCall] = field(default_factory=list)
     #: Why a replay of those would not be enough, or "".
     doubt: str = ""
-    #: Whether values that are not replayed have gone to Python, and to other ranks.
+    #: Whether Python may have steered by values that are not replayed, and whether any of those
+    #: have gone to other ranks.
     has_read: bool = False
     has_shared: bool = False
     #: The fingerprints of the norms that clipping has given the script, which may pass them on.
@@ -104,10 +113,14 @@ class Work:
     #: What the calls and the batches began with. Once packed, it has the fingerprints of those
     #: that a replayer's set-up must have made too.
     sources: list[Source] = field(default_factory=list)
+    #: Fingerprints of the tensors in `extra` that only the twin can vouch for, before and after.
+    #: Once packed, it has one hash of those that changed, or none.
+    twinned: list[tuple[Fingerprint, Fingerprint]] = field(default_factory=list)
 
     def add(self, other: "Work") -> None:
         self.calls, self.norms = self.calls + other.calls, self.norms + other.norms
         self.doubt, self.sources = self.doubt or other.doubt, self.sources + other.sources
+        self.twinned = self.twinned + other.twinned
         self.has_read |= other.has_read
         self.has_shared |= other.has_shared
 
@@ -118,20 +131,29 @@ class Work:
         is_overwritten = any(left is not None and int(left) != now for left, now in found)
         doubt = self.doubt or _OVERWRITTEN * is_overwritten
         of_set_up = sorted({now for left, now in found if left is None})
-        return [calls, doubt, self.has_read, self.has_shared, list(map(int, norms)), of_set_up]
+        flat = list(map(int, resolved([each for pair in self.twinned for each in pair])))
+        changed = [now for then, now in zip(flat[::2], flat[1::2], strict=True) if then != now]
+        flags, twinned = (self.has_read, self.has_shared), [draw(repr(changed))] * bool(changed)
+        return [calls, doubt, *flags, list(map(int, norms)), of_set_up, twinned]
 
 
 class BetweenSteps:
-    def __init__(self, state: State, overrides: Overrides) -> None:
+    """With `only_reports`, the user has declared that no score steers training."""
+
+    def __init__(self, state: State, overrides: Overrides, held: Held, only_reports: bool) -> None:
         self._state, self._overrides, self._thread = state, overrides, 0
+        self._held, self._only_reports = held, only_reports
         self._origins = WeakKeyDictionary[UntypedStorage, _Origin]()
         self.sources = Sources(state)
         #: What other threads have given to Python or to other ranks.
         self._of_threads = deque[Work]()
         self._work, self._graphs, self._last = Work(), 0, ""
-        #: Whether values that are not replayed have ever gone to other ranks, and to Python.
-        self._has_shared = self._has_read = False
-        self._callers = feedback.Callers.of(list(_frames()))
+        #: Whether values that are not replayed have ever gone to other ranks.
+        self._has_shared = False
+        #: The storages of the buffers and of `extra`.
+        self._saved = WeakSet[UntypedStorage]()
+        #: If a twin makes the same updates: the fingerprints of `extra` as they were last noted.
+        self._extra: list[Fingerprint] | None = None
 
     def start(self) -> None:
         self._thread, self._overrides.on_product = threading.get_ident(), self._note_product
@@ -157,7 +179,12 @@ class BetweenSteps:
         A replayer takes only a batch on trust. See ../lookback/setting.py.
         """
         if not self._log(self._origin_of(tensors, tensors if are_a_batch else []), work):
-            work.add(Work(doubt=f"a batch or a variable that comes from {_UNREPLAYED}"))
+            work.add(Work(doubt=f"a batch or a variable that comes from {UNREPLAYED}"))
+
+    def begin_update(self, has_twin: bool) -> None:
+        """What the gradient has left in `extra` is compared by its replay."""
+        with self._guarded():
+            self._extra = list(self._held.peek(self._extra_tensors())) if has_twin else None
 
     def take(self) -> Work:
         """Gives all since the last call, but for what `note_given` has."""
@@ -165,34 +192,68 @@ class BetweenSteps:
             self._doubt("work between steps that another thread or audit has kept from view")
         with self._guarded():
             self._note_state()
+            self._log_long_chains()
         work, self._work = self._work, Work()
         for _ in range(len(self._of_threads)):
             work.add(self._of_threads.popleft())
         if len(work.calls) > MAX_CALLS:
-            work.calls, work.doubt = [], f"values that other threads have had from {_UNREPLAYED}"
+            work.calls, work.doubt = [], f"values that other threads have had from {UNREPLAYED}"
         return work
 
     def _note_state(self) -> None:
-        """The update's own record shows any change of a weight or a moment that no other rank has
-        made too. It shows one of `extra` only until the update ends."""
-        if not (origins := self._origins):
+        """Each item that has changed must be replayed, or equal the twin's, or be on the tape.
+
+        The update's own record shows any change of a weight or a moment that no other rank has made
+        too. A tape shows one of `extra`, but only until the update ends.
+        """
+        state, extra, origins = self._state, self._extra_tensors(), self._origins
+        buffers = list(internals.locals_of(state.buffers().values()))
+        self._saved = WeakSet(storages([*buffers, *extra]))
+        if self._extra is not None:
+            self._note_for_the_twin(extra, self._extra)
+        if not origins:
             return
-        state = self._state
-        is_sharded, rates = not state.ddps, tensors_in(internals.tree_leaves(state.settings()))
+        rates = tensors_in(internals.tree_leaves(state.settings()))
         groups: list[tuple[Iterable[Tensor], Callable[[_Origin], bool]]] = [
-            (rates, lambda _: True),
-            (state.extra_tensors(), lambda each: each.is_shared or (each.is_late and is_sharded)),
+            (state.tensors().values(), lambda each: each.is_shared),
+            (extra, lambda each: each.is_shared or each.is_late),
+            ([*rates, *buffers], lambda _: True),
         ]
-        marked = {id(each): each for ref in origins.keyrefs() if (each := ref()) is not None}
-        parts = internals.locals_of(state.tensors().values())
-        if not marked.keys().isdisjoint(map(id, map(Tensor.untyped_storage, parts))):
-            groups.append((parts, lambda each: each.is_shared))
+        marked = {id(each) for ref in origins.keyrefs() if (each := ref()) is not None}
         for tensors, counts in groups:
-            for each in storages(internals.locals_of(tensors)):
-                if marked.pop(id(each), None) is not None:
-                    origin = origins.pop(each)
-                    if counts(origin) and not self._log(origin, self._work):
-                        self._doubt(f"weights, a rate or other state that come from {_UNREPLAYED}")
+            parts = internals.locals_of(tensors)
+            for each in (each for each in storages(parts) if id(each) in marked):
+                origin = origins.pop(each, None)
+                if origin and counts(origin) and not self._log(origin, self._work):
+                    self._doubt(f"weights, a rate or other state that come from {UNREPLAYED}")
+
+    def _note_for_the_twin(self, extra: list[Tensor], before: list[Fingerprint]) -> None:
+        """An average of the weights is too large to replay. A meter may be this rank's own."""
+        self._extra = list(self._held.peek(extra))
+        before = before if len(before) == len(extra) else [0] * len(extra)
+        origins = [next(map(self._origins.get, storages([each])), None) for each in extra]
+        for tensor, origin, then, now in zip(extra, origins, before, self._extra, strict=True):
+            if origin is None:  # The optimizer's hook may have written it, or a foreign kernel.
+                needs_twin = tensor.is_floating_point() and tensor.numel() > 1
+            elif origin.is_shared:
+                continue
+            else:
+                needs_twin = not (_is_tiny(origin) and self._log(origin, self._work, share=2))
+                self._origins.pop(tensor.untyped_storage(), None)
+            if needs_twin:
+                self._work.twinned.append((then, now))
+
+    def _extra_tensors(self) -> list[Tensor]:
+        parts, device = internals.locals_of(self._state.extra_tensors()), self._state.device.type
+        return [each for each in parts if internals.is_plain(each) and each.device.type == device]
+
+    def _log_long_chains(self) -> None:
+        """A loss may be added up for a thousand steps before it is printed."""
+        for storage in (each for ref in self._origins.keyrefs() if (each := ref()) is not None):
+            origin = self._origins.get(storage, _Origin())
+            is_due = len(origin.calls) >= _LONG_CHAIN and _is_tiny(origin)
+            if is_due and self._log(origin, self._work, share=2):
+                self._origins[storage] = origin._replace(calls=frozenset(), sources=frozenset())
 
     def _follow(self, call: Call, run: Callable[[], Any]) -> Any:
         is_read = call.operator.func is internals.item and call.args[0].layout is torch.strided
@@ -244,17 +305,18 @@ class BetweenSteps:
             if asker == "update" and self._has_shared:
                 self._note_update(call)
             return _Origin(), None
-        if operator.written and self._has_read and _is_loading_a_state():
-            self._doubt("weights that the script has loaded, which an evaluation may have chosen")
         origin = self._origin_of(call.tensors(), _read_by(call))
         is_gathering = "c10d" in operator.name or _COPY_IN in operator.name
         self.sources.before_write(call.tensors() if is_gathering else call.written())
         if origin.is_unreplayed or not (operator.computes and self._is_on_the_chip(call)):
             return origin, None
         is_copy = bool(_COPIES.match(operator.name))
-        if is_copy and (operator.written or self._leaves_the_chip(call)):
+        is_spare = is_copy and bool(operator.written)
+        is_passing = is_spare and not any(each in self._saved for each in storages(call.written()))
+        if is_passing or (is_copy and self._leaves_the_chip(call)):
             return origin, None
         if kept := _kept(call, origin, share=2 if is_copy else 1):
+            kept.is_spare = is_spare
             return origin._replace(calls=origin.calls | {kept}), kept
         return origin if is_copy else _Origin(is_unreplayed=True, is_shared=origin.is_shared), None
 
@@ -277,7 +339,7 @@ class BetweenSteps:
         """No other rank's update can vouch for a value that this one has given it."""
         origins = filter(None, map(self._origins.get, storages(call.tensors())))
         if any(each.is_shared and each.is_unreplayed for each in origins):
-            self._doubt(f"a gradient or a factor that comes from {_UNREPLAYED}")
+            self._doubt(f"a gradient or a factor that comes from {UNREPLAYED}")
 
     def _after(self, call: Call, result: Any, origin: _Origin, kept: KeptCall | None) -> None:
         outputs = [*call.written(), *tensors_in(result)]
@@ -289,6 +351,7 @@ class BetweenSteps:
             with self._own_work() as work:
                 is_logged = self._log(origin, work)
                 work.has_shared |= not is_logged
+                work.has_read |= not is_logged and self._may_steer(())  # on any of those ranks
             self._has_shared |= not is_logged
             origin = _Origin(is_unreplayed=not is_logged, is_shared=True)
             outputs += call.tensors()
@@ -306,16 +369,16 @@ class BetweenSteps:
                 if not any(each in self._origins for each in storages(parts)):
                     self.sources.claim_if_a_copy(parts[0])
                 if any(origin := self._origin_of(parts, parts)):
-                    self._read(origin, is_bulk=tensor.numel() > 1)
+                    self._read(origin)
 
-    def _read(self, origin: _Origin, is_bulk: bool = False) -> None:
+    def _read(self, origin: _Origin) -> None:
         """Python gets a value."""
         with self._own_work() as work:
-            if self._log(origin, work):
-                return
-            work.has_read = self._has_read = True
-            if use := feedback.first_use(list(_frames()), self._callers, is_bulk):
-                self._doubt(f"a value from {_UNREPLAYED}, which the script uses at {use}")
+            if not (self._log(origin, work) or work.has_read):
+                work.has_read = self._may_steer(_frames())
+
+    def _may_steer(self, callers: Iterable[FrameType]) -> bool:
+        return not (self._only_reports or scores.is_only_reported(callers))
 
     def _note_product(self) -> None:
         is_unseen = threading.get_ident() != self._thread and not internals.in_backward()
@@ -334,12 +397,15 @@ class BetweenSteps:
         calls = (call for each in found for call in each.calls if not call.is_logged)
         return _Origin(frozenset(calls), False, is_shared, sources=frozenset(sources))
 
-    def _log(self, origin: _Origin, work: Work) -> bool:
-        """Returns whether a replay will repeat all that the values came from."""
+    def _log(self, origin: _Origin, work: Work, share: int = 1) -> bool:
+        """Returns whether a replay will repeat all that the values came from.
+
+        It fills the record only to that part of its room.
+        """
         new = [each for each in origin.calls if not each.is_logged]
-        calls = work.calls + new if new else []
-        is_full = len(calls) > MAX_CALLS or sum(each.size_bytes for each in calls) > MAX_BYTES
-        if origin.is_unreplayed or is_full:
+        if new and not _fit(work.calls + new, share=2):
+            new = [each for each in new if not each.is_spare]
+        if origin.is_unreplayed or (new and not _fit(work.calls + new, share)):
             return False
         for each in new:
             each.is_logged = True
@@ -361,10 +427,20 @@ class BetweenSteps:
         return len(_devices(call)) > 1
 
 
+def _fit(calls: list[KeptCall], share: int) -> bool:
+    size_bytes = sum(each.size_bytes for each in calls)
+    return share * len(calls) <= MAX_CALLS and share * size_bytes <= MAX_BYTES
+
+
+def _is_tiny(origin: _Origin) -> bool:
+    return all(each.size_bytes <= _TINY_BYTES for each in origin.calls)
+
+
 def _kept(call: Call, origin: _Origin, share: int) -> KeptCall | None:
     """None if it is part of a model's pass, or would need more than that part of the room."""
     tensors, operator = call.tensors(), call.operator
-    if not (operator.func and operator.repeats) or any(each.requires_grad for each in tensors):
+    is_pass = any(each.requires_grad and each.dim() for each in tensors)  # A loss may be scaled.
+    if is_pass or not (operator.func and operator.repeats):
         return None
     kwargs = call.kwargs | {"generator": None} if "generator" in call.kwargs else call.kwargs
     plain = Call(operator, call.args, kwargs)
@@ -412,7 +488,7 @@ def _read_by(call: Call) -> list[Tensor]:
     if "_functional.wait_tensor" in operator.name or "_like." in operator.name:
         return []
     replaced = filter(is_whole, call.written()) if _COPIES.match(operator.name) else ()
-    unread = set(map(id, replaced))
+    unread = set(map(id, tensors_in(call.args[0]) if _RECEIVES.match(operator.name) else replaced))
     return [each for each in call.tensors() if id(each) not in unread]
 
 
@@ -429,15 +505,6 @@ def _frames() -> Iterator[FrameType]:
     while frame:
         yield frame
         frame = frame.f_back
-
-
-def _is_loading_a_state() -> bool:
-    """Whether the script itself has called `load_state_dict`."""
-    frame: Any = sys._getframe()
-    is_loading = False
-    while frame and frame.f_code.co_filename.startswith(_ON_THE_WAY):
-        is_loading, frame = is_loading or frame.f_code.co_name == "load_state_dict", frame.f_back
-    return is_loading and is_the_scripts(frame.f_globals.get("__name__"))
 
 
 def _is_the_scripts_thread() -> bool:

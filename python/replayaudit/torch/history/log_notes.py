@@ -11,10 +11,15 @@ from replayaudit.evidence_pb2 import LogState
 from replayaudit.group.world import World
 from replayaudit.record.files import make_folder, write_file
 from replayaudit.replayer_pb2 import LoggedAttempt
+from replayaudit.torch.history import scores
 from replayaudit.torch.history.log_writer import LogWriter
 
 TURNED_OFF = "the setting replay_log turns it off"
 _ELSEWHERE = "another rank's part has gaps, or its copy is behind; that rank's output says why"
+_SCORED = (
+    "replayaudit: after step %d the job read a score or the like, which no replay repeats. A look "
+    "back clears no such step, so a naming would send the job back to before the first. %s"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -29,6 +34,7 @@ class LogNotes:
         self._noted: tuple[int, str | None] = world.lineage.attempt - 1, None
         #: The last attempt whose note was tried, and what writes one again.
         self._tried, self._thread = self._noted[0], threading.Thread()
+        self._scored_step = 0
 
     def off(self, reason: str) -> None:
         if self._world.rank == 0 and self._said not in (None, reason):  # or the first line says it
@@ -43,8 +49,15 @@ class LogNotes:
             log.warning("replayaudit: %s's replay log: %s", world.chip.name, problem)
         self._said, reason = problem, _short(problem or _ELSEWHERE * bool(ranks_with_gaps))
         (note := LoggedAttempt(state=LogState(on=True, reason=reason))).MergeFrom(where)
+        note.state.scored_step = self._scored_step
         note.state.oldest_step = max(note.state.oldest_step, writer.oldest_step)
         self._note(note)
+
+    def note_score(self, step: int) -> None:
+        """Call it for each step after which the job has read a score that may steer it."""
+        if self._world.rank == 0 and not self._scored_step:
+            log.warning(_SCORED, step, scores.WAY_ON)
+        self._scored_step = self._scored_step or max(step, 1)
 
     def settle(self) -> None:
         """Waits for a note that is on its way. The next is then written before its call returns."""

@@ -117,7 +117,9 @@ class ReplayLog:
         self._attributes = Attributes(state.modules, buffers_travel=True)
         self._variables = ScriptVariables(state)
         self._sharded = [each for each in state.modules if isinstance(each, FSDPModule)]
-        self._between_steps = BetweenSteps(state, runner.overrides)
+        self._between_steps = BetweenSteps(
+            state, runner.overrides, held, settings.evaluations_only_reported
+        )
         #: What the script has computed since the last gradient, and whether the next has begun.
         self._between, self._is_in_gradient = Work(), False
         runner.logged_leftovers = self._leftovers
@@ -154,6 +156,8 @@ class ReplayLog:
             self._between_steps.stop()
             return
         before, self._is_in_gradient = self._work_between(), True
+        if self._writer and self._notes and before.has_read:
+            self._notes.note_score(gradient.step - 1)
         if self._writer and self._writer.is_behind():
             self._writer.gap = "it fell behind the job"
             return
@@ -232,6 +236,7 @@ class ReplayLog:
         # The first step's weights were lent only just now, and all their copies might not fit.
         with self._logging():
             self._recall(_FIRST_PATIENCE_S * (self._steps == 1))
+        self._between_steps.begin_update(has_twin=self._updates.twin is not None)
         is_logged = self._step or writer.newest_step == gradient.step
         return self._updates.begin(writer if is_logged else None, gradient.step, gradient.began)
 

@@ -23,7 +23,8 @@ from replayaudit.torch.kernels.fingerprint import (
     tensors_in,
 )
 
-_EITHER = "its chip erred there, or the script changes that out of the audit's sight"
+#: Ends the doubt of a replay that ran, and got another result.
+EITHER = "its chip erred there, or the script changes that out of the audit's sight"
 
 
 class Verdict(NamedTuple):
@@ -93,11 +94,11 @@ class _Playing:
         if combine(list(claimed.values())[: tape["state"]]) != tape["digest"]:
             raise _DoubtError("is not what the ranks tallied")
         if not last and combine(before) != tape["before"]:
-            raise _DoubtError(f"began with another state than the step before left: {_EITHER}")
+            raise _DoubtError(f"began with another state than the step before left: {EITHER}")
         if self._sent != tape["sent"]:
-            raise _DoubtError(f"sent other values than its replay: {_EITHER}")
+            raise _DoubtError(f"sent other values than its replay: {EITHER}")
         for name in (n for n, each in zip(results, got, strict=True) if each != claimed[n]):
-            raise _DoubtError(f"left another {name} than its replay: {_EITHER}")
+            raise _DoubtError(f"left another {name} than its replay: {EITHER}")
         self._forget_all_but(list(tape["results"].values()))
         return sorted(self._behind_views(list(tape["results"].values())))
 
@@ -182,7 +183,7 @@ class _Playing:
 
     def _read(self, view: int, value: str) -> None:
         if repr(self[view].item()) != value:
-            raise _DoubtError(f"read another number than its replay: {_EITHER}")
+            raise _DoubtError(f"read another number than its replay: {EITHER}")
 
     def _send(self, views: list[int], received: list[int]) -> None:
         self._sent += fingerprints([self[each] for each in views])

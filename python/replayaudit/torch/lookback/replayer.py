@@ -27,7 +27,7 @@ from replayaudit.group.world import World
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.history import set_up
+from replayaudit.torch.history import scores, set_up
 from replayaudit.torch.history.replay_log import FRAMEWORKS, NO_FUNCTION, OTHER_FRAMEWORK
 from replayaudit.torch.lookback.posing import Pose, pose
 from replayaudit.torch.lookback.repeating import Repeater
@@ -58,7 +58,7 @@ class Replayer:
         if not dist.is_initialized():  # A job of one rank needs no group.
             dist.init_process_group("fake", "env://")
         self._chip: Chip = options.get("chip") or this_chip(device, pose.own_rank)
-        self._tasks = Tasks(pose, self._chip)
+        self._tasks = Tasks(pose, self._chip, scores.are_declared(options))
         self._is_working = False
         problem, host = pose.team.problem, pose.order.chip.host
         if any(each.host == host for each in self._tasks.chips):

@@ -21,7 +21,7 @@ from replayaudit.torch.lookback.board import Board
 from replayaudit.torch.lookback.posing import Pose
 from replayaudit.torch.lookback.reading import AttemptLog
 from replayaudit.torch.lookback.repeating import Repeater
-from replayaudit.torch.lookback.team import RanOtherwiseError
+from replayaudit.torch.lookback.team import RanOtherwiseError, UnmatchedError
 from replayaudit.torch.lookback.updating import Updates
 from replayaudit.torch.replay import bundle
 
@@ -34,7 +34,8 @@ CALL_RUNS = 100
 class Tasks:
     """`chip` is the replayer's own. All of a team make the same calls, and one speaks for it."""
 
-    def __init__(self, pose: Pose, chip: Chip) -> None:
+    def __init__(self, pose: Pose, chip: Chip, only_reports: bool) -> None:
+        self._only_reports = only_reports
         self._folder, self._order, self._chip = pose.folder, pose.order, chip
         self._team, self._speaks = pose.team, pose.rank == pose.order.rank or pose.team.problem
         #: The whole team's, by seat.
@@ -63,6 +64,7 @@ class Tasks:
                 except LogError as error:
                     result = ReplayResult(problem=_text(error))
                     result.ran_otherwise = isinstance(error, RanOtherwiseError)
+                    result.unmatched = isinstance(error, UnmatchedError)
                 except Exception as error:  # The model may be in mid-step, so no other can follow.
                     self.report(ReplayResult(at=at, problem=_text(f"its replay raised {error!r}")))
                     raise
@@ -106,7 +108,7 @@ class Tasks:
                 log.check_after_sums(rank, step)
             if matches and self._speaks and not found.beyond_the_log:
                 self._updates.check(log, rank, step)
-                check_work_around(log, rank, step, repeater.set_up)
+                check_work_around(log, rank, step, repeater.set_up, self._only_reports)
             needs_one = not (matches and self._is_trusted)
             controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:

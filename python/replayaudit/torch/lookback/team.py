@@ -28,6 +28,13 @@ class RanOtherwiseError(LogError):
     """The replayer got another result, in a way that says nothing against the logged chip."""
 
 
+class UnmatchedError(LogError):
+    """The replayer got another result, and the log does not show who erred, if anyone did."""
+
+
+_ERRORS = LogError, UnmatchedError, RanOtherwiseError
+
+
 class Team:
     """Neighbours by their launcher's numbering make a team, so it spans hosts as a replica did.
 
@@ -67,14 +74,17 @@ class Team:
     @contextlib.contextmanager
     def agreeing(self) -> Iterator[None]:
         """A LogError within it on any member is raised on all."""
-        found = False, ""
+        found = 0, ""
         try:
             yield
         except LogError as error:
-            found = isinstance(error, RanOtherwiseError), str(error)
-        ran_otherwise, problem = max(self.gather(found))
+            found = (
+                max(at for at, kind in enumerate(_ERRORS) if isinstance(error, kind)),
+                str(error),
+            )
+        place, problem = max(self.gather(found))
         if problem:
-            raise (RanOtherwiseError if ran_otherwise else LogError)(problem)
+            raise _ERRORS[place](problem)
 
     @contextlib.contextmanager
     def in_step(self) -> Iterator[None]:

@@ -3,8 +3,9 @@
 from typing import Any
 
 from replayaudit.torch.history.log_files import LogError
-from replayaudit.torch.history.tape_player import TapePlayer, Verdict
+from replayaudit.torch.history.tape_player import EITHER, TapePlayer, Verdict
 from replayaudit.torch.lookback.reading import AttemptLog
+from replayaudit.torch.lookback.team import UnmatchedError
 
 #: How many other hosts' records are searched for a value from outside the update.
 _WITNESSES = 2
@@ -21,6 +22,8 @@ class Updates:
         details = log.update(rank, step)
         if (other := details.get("twin", details.get("checker"))) is None:
             verdict = self._replayed(log, rank, step, details)
+            if verdict.doubt.endswith(EITHER):
+                raise UnmatchedError(verdict.doubt)
         elif log.chip(other).host == log.chip(rank).host:
             raise LogError(f"only its own host repeated rank {rank}'s update in step {step}")
         elif "twin" in details:
