@@ -17,6 +17,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/incident"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -28,9 +29,11 @@ func init() {
 One that is in doubt gets a file IN-DOUBT.txt in it or beside it, and any other loses that file.
 The job, 'supervise', 'look-back' and 'verify' do the same whenever they begin or end a doubt.
 
+It knows only what the library has seen being saved, so it does not pass a run that has steps in doubt.
+
 Exit codes:
   0  none is in doubt
-  1  one is, or its mark cannot be set right`,
+  1  one is, or any step of the run; or a mark cannot be set right`,
 		Example: "  replayaudit exports /shared/my-run",
 		Args:    oneRun,
 	}
@@ -54,11 +57,25 @@ Exit codes:
 		} else if err == nil {
 			fmt.Fprintln(q.out, "No export is known.")
 		}
+		if err == nil && *only == "" {
+			err = q.refuseRunInDoubt(ctx, args[0])
+		}
 		if exit := (exitError{}); err != nil && !errors.As(err, &exit) {
 			err = exitError{exitFinding, err}
 		}
 		return cmp.Or(err, findingIf(slices.ContainsFunc(all, func(e exports.Export) bool { return e.Doubt != "" })))
 	})
+}
+
+// refuseRunInDoubt is for exports that are not listed. It returns nil only if the run has no doubt that is still open.
+func (q *query) refuseRunInDoubt(ctx context.Context, run string) error {
+	status, err := askUpToDate(q, apiconnect.AuditClient.Status)(ctx, &api.StatusRequest{Run: run})
+	for _, r := range status.GetRuns() {
+		if why := cmp.Or(incident.DoubtAhead(r).GetNewest().GetDoubt(), r.Halted, r.Lacks); why != "" {
+			return fmt.Errorf("any other model that the run has saved may be wrong, though it has no mark: %s", why)
+		}
+	}
+	return err
 }
 
 // visibleFolder returns the absolute path of a run's folder, which this machine must see.

@@ -56,11 +56,28 @@ func Add(folder, file string, lineage json.RawMessage) error {
 		return err
 	}
 	e := entry{filepath.Join(filepath.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
+	var earlier entry // It may have been renamed, to make way for this one.
+	if data, err := storage.ReadFile(e.placeIn(folder)); err == nil && json.Unmarshal(data, &earlier) == nil {
+		if path, isSame := earlier.find(); isSame && path != earlier.path() {
+			earlier.Mark = earlier.markOf(path)
+			if err := earlier.list(folder); err != nil {
+				return err
+			}
+		}
+	}
+	return e.list(folder)
+}
+
+func (e entry) placeIn(folder string) string {
+	return filepath.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
+}
+
+func (e entry) list(folder string) error {
 	data, err := json.Marshal(e)
-	listed := filepath.Join(listingOf(folder), fmt.Sprintf("%x", sha256.Sum256([]byte(e.Mark))))
 	if err = cmp.Or(err, storage.MkdirAll(listingOf(folder))); err != nil {
 		return err
 	}
+	listed := e.placeIn(folder)
 	return storage.Replace(listed, listed+".tmp", data)
 }
 

@@ -93,6 +93,35 @@ def test_another_programs_copy_of_an_export_gets_its_mark(job, tmp_path):
     assert marks_in(tmp_path) == {"w.IN-DOUBT.txt", "copy.IN-DOUBT.txt"}
 
 
+@pytest.mark.parametrize("name", ["latest", "latest/model.safetensors"])
+def test_an_export_that_another_program_moves_aside_outlasts_the_next_of_its_name(
+    job, tmp_path, name
+):
+    job.save(name)
+    subprocess.run(["mv", "latest", "previous"], check=True)
+    job.lineage.attempt = 2
+    job.save(name)
+    job.folder.note_doubtful(1, 1)
+    assert marks_in(tmp_path) == {f"previous{'/' if '/' in name else '.'}IN-DOUBT.txt"}
+
+
+def test_a_save_of_an_update_that_was_taken_back_meanwhile_is_marked(job, tmp_path):
+    with job.exports.noting_sharded(tmp_path):
+        job.lineage.attempt = 2
+        job.lineage.ancestors.add(attempt=1, step=0)
+        (tmp_path / ".metadata").write_text("index")
+    assert marks_in(tmp_path) == {"IN-DOUBT.txt"}
+
+
+def test_a_checkpoint_that_another_thread_still_writes_is_no_export(job, tmp_path):
+    job.folder.note_doubtful(1, 1)
+    with job.exports.paused(tmp_path.resolve()):
+        pass
+    with job.exports.noting_sharded(tmp_path):
+        (tmp_path / ".metadata").write_text("index")
+    assert not marks_in(tmp_path)
+
+
 def test_a_sound_export_that_replaces_a_doubtful_one_has_no_mark(job, tmp_path):
     job.save("w")
     job.folder.note_doubtful(1, 1)
@@ -122,4 +151,4 @@ def test_a_naming_marks_an_earlier_export_and_a_proof_unmarks_it(tmp_path, servi
     order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-1-step-1")}
     assert job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
     assert service.command("exports", out).returncode == 0 and not marks_in(out)
-    assert "stopped for a fault in step 2" in service.command("deliver", out, tmp_path / "m").stderr
+    assert "as after a fault" in service.command("deliver", out, tmp_path / "m").stderr

@@ -25,7 +25,10 @@ for module in "replayaudit", "replayaudit.torch":
             print(module, name)
 """
 #: Each sees what happens before an audit can begin: a load of weights, or a set-up's collective.
-NEEDED = r"replayaudit.torch .*(torch.(load|save)|\.Module.(load_)?state_dict|\.ProcessGroup.\w+)"
+NEEDED = (
+    r"replayaudit.torch .*(torch.(load|save)|\.Module.(load_)?state_dict|\.ProcessGroup.\w+"
+    r"|\.checkpoint.state_dict_(sav|load)er._(save|load)_state_dict)"
+)
 
 
 def test_an_import_replaces_only_what_follows_weights_and_the_set_ups_collectives():

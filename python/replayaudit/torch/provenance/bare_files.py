@@ -1,4 +1,5 @@
-"""Follows weights that a script saves and loads by itself, with `torch.save` or safetensors.
+"""Follows weights that a script saves and loads by itself, with `torch.save`, safetensors or
+`torch.distributed.checkpoint`.
 
 Nothing is put beside such a file, since the script may list or prune its folder. The note of its
 lineage is in the run's folder, as exports/SIZE/DIGEST/. That folder is found by an extended
@@ -22,7 +23,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from replayaudit.group import background
 from replayaudit.torch.imports import after_import
-from replayaudit.torch.internals import without_subclasses
+from replayaudit.torch.internals import distributed_checkpoints, without_subclasses
 from replayaudit.torch.provenance import exports, loaders
 from replayaudit.torch.provenance.weights import sources_of
 
@@ -47,6 +48,7 @@ def follow() -> None:
     """Wraps the functions that save and load such files."""
     torch.save, torch.load = _saving(torch.save, "obj", "f"), _loading(torch.load, "f")
     torch.save.__module__ = torch.load.__module__ = "torch"  # where a pickle finds them
+    distributed_checkpoints.follow(_saving_sharded, _note_filled)
     after_import("safetensors.torch", _follow_safetensors)
     after_import("safetensors", _follow_safe_open)
     load, describe = nn.Module.load_state_dict, nn.Module.state_dict
@@ -106,6 +108,8 @@ def forget_last_read(is_training: bool = False) -> None:
     global _is_training
     _is_training = is_training
     _last_read.clear()
+    if not is_training:
+        loaders.filled_from.clear()
     _shapes_taken.clear()
 
 
@@ -185,6 +189,17 @@ def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:
         return save(*args, **kwargs)
 
     return saved
+
+
+def _saving_sharded(state: Any, folder: Path) -> contextlib.AbstractContextManager[None]:
+    with without_subclasses():
+        job = exports.job_with(_weights_in(state))
+    return job.noting_sharded(folder) if job else contextlib.nullcontext()
+
+
+def _note_filled(folder: Path) -> None:
+    if not background.is_current():
+        loaders.filled_from.update((folder, folder / exports.SHARDS_INDEX))
 
 
 def _loading(load: Callable[..., Any], name: str) -> Callable[..., Any]:

@@ -23,6 +23,7 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import marks
 from replayaudit.record.files import (
+    ABSENT,
     delete_file,
     files_in,
     is_folder,
@@ -63,6 +64,7 @@ class DoubtfulExports:
         entry: dict[str, Any] = {"mark": str(mark), "lineage": json_format.MessageToDict(lineage)}
         entry |= {"file": file.name, "size": status.size_bytes, "written_ns": status.modified_ns}
         _follow_files()
+        self._follow_earlier(export, entry)
         self._list(export, entry)
         # The entry comes first, so a doubt that is noted after this look finds it.
         if not (doubt := self._cause(lineage, self._settings.accept_doubtful)):
@@ -127,6 +129,23 @@ class DoubtfulExports:
             self.add(new, copy, _lineage_in(entry))
             if is_there(mark := Path(entry["mark"])):  # Only the service may know its cause.
                 write_file(Path(self._entries[new]["mark"]), read_file(mark))
+
+    def _follow_earlier(self, export: Path, new: dict[str, Any]) -> None:
+        """Another program may have renamed the export whose entry this one is about to replace."""
+        with contextlib.suppress(*ABSENT, ValueError, KeyError):
+            old = json.loads(read_file(self._place_of(new)))
+            in_folder = Path(old["mark"]).name == MARK
+            for each in files_in(export.parent):
+                with contextlib.suppress(OSError):
+                    status = (each / old["file"] if in_folder else each).stat()
+                    is_same = (status.st_size, status.st_mtime_ns) == (
+                        old["size"],
+                        old["written_ns"],
+                    )
+                    if is_same and each != export and not each.is_symlink():
+                        mark = each / MARK if in_folder else _beside(each)
+                        self._list(each, moved := old | {"mark": str(mark)})
+                        self._mark_if_there(moved)
 
     def _list(self, export: Path, entry: dict[str, Any]) -> None:
         self._entries[export], _jobs[export] = entry, self

@@ -13,6 +13,7 @@ import shutil
 import sys
 import threading
 import weakref
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import Any
@@ -53,6 +54,9 @@ _WHERE_TO_ASK = (
 _WEIGHTS = "*.safetensors", "*.distcp", "pytorch_model.bin"
 #: Earlier releases noted no such file, so it counts only in a folder with none of the others.
 _PICKLED_ADAPTER = "adapter_model.bin"
+#: A distributed checkpoint is known by this file, which has a random id for each save. To hash its
+#: shards too would take one rank many minutes.
+SHARDS_INDEX = ".metadata"
 SAVERS = ("transformers.modeling_utils", "PreTrainedModel"), ("peft.peft_model", "PeftModel")
 #: Where a run keeps its notes of single files, and the attribute that names its folder.
 _FILES, _ATTRIBUTE = "exports", "user.replayaudit.folder"
@@ -69,6 +73,8 @@ class Exports:
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
         self.is_paused = False
+        #: The newest checkpoints, which another thread may still be writing.
+        self._checkpoints = deque[Path](maxlen=8)
         #: Those of the model's weights.
         self.shapes = set[torch.Size]()
         #: The grade of the step whose update is not verified yet, and the notes written since.
@@ -111,12 +117,15 @@ class Exports:
     def end_update(self, step: int) -> None:
         """The next may have begun."""
         self._open = None if step >= self._open_step else self._open
-        self._unverified = {k: v for k, v in self._unverified.items() if v[0].step > step}
+        for notes, (lineage, _) in self._unverified.copy().items():  # A save may have a thread.
+            if lineage.step <= step:
+                del self._unverified[notes]
 
     @contextlib.contextmanager
-    def paused(self) -> Iterator[None]:
+    def paused(self, checkpoint: Path) -> Iterator[None]:
         """Wraps the writing of a checkpoint, which gets a manifest instead."""
         self.is_paused = True
+        self._checkpoints.append(checkpoint)
         try:
             yield
         finally:
@@ -196,12 +205,27 @@ class Exports:
             yield
             return
         self.begin_note(path)
+        began = self._lineage()
         yield
         with self._marking_failure(path):
             if path.is_file():
-                self._note_file(path)
-                self._mark(path, path)
+                # A save on another thread may be of an update that was taken back meanwhile.
+                if not led_to(began, lineage := self._lineage()):
+                    lineage.grade = Grade.tainted
+                self._note_file(path, lineage)
+                self._mark(path.parent if path.name == SHARDS_INDEX else path, path, lineage)
             self._forget_unfinished(path)
+
+    @contextlib.contextmanager
+    def noting_sharded(self, folder: Path) -> Iterator[None]:
+        """Wraps a save by `torch.distributed.checkpoint`, on the rank that finishes it."""
+        if any(map(folder.resolve().is_relative_to, self._checkpoints.copy())):
+            yield
+            return
+        with self.noting_file(folder / SHARDS_INDEX):
+            yield
+        if not (folder / SHARDS_INDEX).exists():  # It has another writer, such as Hugging Face's.
+            self.note(folder)
 
     @property
     def _is_noting_on_rank_0(self) -> bool:
@@ -242,19 +266,19 @@ class Exports:
                 make_folder(kept, parents=True)
                 write_file(kept / checkpoint.MANIFEST, read_file(notes / checkpoint.MANIFEST))
         self._note_in(notes, sorted(digests))
-        self._mark(path, min(now))
+        self._mark(path, min(now), self._lineage())
         write_file(notes / _UNPROVED, _WHERE_TO_ASK.format(self._world.folder.path).encode())
 
-    def _mark(self, export: Path, file: Path) -> None:
+    def _mark(self, export: Path, file: Path, lineage: Lineage) -> None:
         with _logging_failure(export):
             if self._marks:
-                self._marks.add(export, file, self._lineage())
+                self._marks.add(export, file, lineage)
 
-    def _note_file(self, path: Path) -> str:
+    def _note_file(self, path: Path, lineage: Lineage | None = None) -> str:
         """Notes it in the run's folder, and returns its digest."""
         assert self._world
         notes, hashed = _link(path, self._world.folder.path)
-        self._note_in(notes, [hashed])
+        self._note_in(notes, [hashed], lineage)
         return hashed
 
     def _unfinished(self, path: Path) -> Path:
@@ -273,8 +297,8 @@ class Exports:
             lineage.step, lineage.grade = self._open_step, min(lineage.grade, self._open)
         return lineage
 
-    def _note_in(self, notes: Path, digests: list[str]) -> None:
-        lineage = self._lineage()
+    def _note_in(self, notes: Path, digests: list[str], lineage: Lineage | None = None) -> None:
+        lineage = lineage or self._lineage()
         if self._open is not None:
             self._unverified[notes] = lineage, digests
         self._write(notes, lineage, digests)

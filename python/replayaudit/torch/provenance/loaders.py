@@ -24,6 +24,9 @@ ADDED_FROM = "_replayaudit_added_from"
 #: The source of a model that was loaded before its loader was wrapped. No path has this name.
 UNKNOWN = "\0"
 
+#: The distributed checkpoints that the script has read for its present or next job. They fill
+#: tensors in place, and nothing shows whose, so each counts as a source of that job's weights.
+filled_from: set[Path] = set()
 #: The paths that `from_pretrained` is reading, perhaps on threads of its own.
 _being_loaded: list[object] = []
 

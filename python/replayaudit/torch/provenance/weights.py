@@ -50,6 +50,10 @@ def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
     return [each for each in said if each and isinstance(each, Path | str)]
 
 
+def sources_of_a_job(modules: Iterable[nn.Module]) -> set[Path | str]:
+    return {*sources_of(modules), *loaders.filled_from}
+
+
 def modules_among(holders: Iterable[object]) -> list[nn.Module]:
     """The parts of those that are modules, and of the modules among their attributes."""
     found: list[nn.Module] = []
