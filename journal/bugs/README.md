@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A damaged cached normal number is proved](a-damaged-cached-normal-is-proved.md)
 - [A damaged call was repeated on the damaged connection](a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A damaged generator passed through a `clean` copy](an-unproved-generator-becomes-clean.md)
+- [A damaged index delivered wrong weights as clean](a-damaged-index-delivers-wrong-weights.md)
 - [A damaged position of a generator passed for further draws](a-generators-position-passes-for-further-draws.md)
 - [A DDP job restarted with other bits if the audit had the bare model, or within an accumulation](ddp-restarts-with-other-bits.md)
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](a-dry-run-crashes-every-restart.md)
@@ -147,6 +148,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A DeepSpeed job got an earlier experiment's weights](deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed restart draws another first batch](a-deepspeed-restart-draws-another-first-batch.md)
 - [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](deepspeed-starts-over.md)
+- [A delivered model had other names than the model](a-delivery-has-other-names-than-its-model.md)
 - [A dissent in a copy missed the original](a-dissent-in-a-copy-misses-the-original.md)
 - [A dissent's note was removed before the service had heard of it](a-dissents-note-is-removed-unheard.md)
 - [A failed checksum in the second run after a restart named nobody](an-alarm-in-a-restarts-second-run-is-dropped.md)
@@ -257,6 +259,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A look back cleared a wrong average, and a wrong buffer](a-look-back-clears-a-wrong-average-or-buffer.md)
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
+- [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
 - [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)

@@ -33,6 +33,7 @@ def trained(tmp_path, monkeypatch):
         world = SimpleNamespace(
             rank=rank, step=2, key=b"k", lineage=lineage, folder=RunFolder(folder)
         )
+        world.side_channel = SimpleNamespace(rank=rank, all_reduce=lambda mine, _: mine)
         (job := exports.Exports(world)).follow([("", model := Model(3, 5))])
         return model, job
 

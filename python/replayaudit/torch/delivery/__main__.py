@@ -11,7 +11,7 @@ from pathlib import Path
 from safetensors import SafetensorError
 
 from replayaudit.torch.checkpoint import ownership
-from replayaudit.torch.delivery import sources, writing
+from replayaudit.torch.delivery import loading, sources, writing
 from replayaudit.torch.provenance import exports
 from replayaudit.torch.provenance.description import Description
 
@@ -26,6 +26,8 @@ def main() -> None:
             described = Description.read(folder, order["attempt"])
             model = sources.model_in(path, described, list(map(Path, order["relatives"] or ())))
         files = writing.write(model, out)
+        if model.format == sources.HUGGING_FACE:
+            model.remarks += loading.try_to_load(out)
         exports.note_delivery(out, folder, manifest := ownership.manifest_of(path))
     except (sources.UnknownLayoutError, pickle.UnpicklingError) as error:
         reason = error if isinstance(error, ValueError) else "it holds objects of the script's own"

@@ -4,15 +4,18 @@ import dataclasses
 import fnmatch
 import json
 import re
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path, PosixPath
+from typing import Any
 
+from safetensors import safe_open
 from safetensors.torch import load_file
 from torch import Tensor
 
 from replayaudit.record.files import files_in, is_file, read_file
-from replayaudit.torch.checkpoint import ownership
+from replayaudit.torch.checkpoint import metadata, ownership, shards
+from replayaudit.torch.checkpoint.saved_names import bare
 from replayaudit.torch.provenance.description import Description
 from replayaudit.torch.state import formats
 
@@ -49,6 +52,7 @@ def as_saved(path: Path) -> Model:
     manifest = ownership.manifest_of(path)
     if "files" in manifest:
         return Model(AS_SAVED, _certified_files(path))
+    _check_index(path)
     own = (e for e in files_in(path) if e.suffix in (".distcp", ".bin") or e.name == ".metadata")
     return Model(AS_SAVED, {each.name: (each, "") for each in own})
 
@@ -75,6 +79,7 @@ def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> M
         raise UnknownLayoutError(
             "only its framework can put its weights together, as with DeepSpeed's zero_to_fp32.py"
         )
+    weights = {bare(name): each for name, each in weights.items()}
     for name, first in described.names.items():
         if not (read := weights.get(name) or weights.get(first)):
             raise UnknownLayoutError(f"it does not hold the model's {name} as one plain tensor")
@@ -90,11 +95,21 @@ def model_in(path: Path, described: Description, relatives: Sequence[Path]) -> M
 
 
 def _of_loop(path: Path) -> Weights:
+    _check_index(path)
     tensors = _tensors_in(path)
     for name in tensors:
         if name.startswith("rank.") and name.split(".")[2:3] == ["model"]:
             raise UnknownLayoutError(f"each rank has its own {name.split('.', 3)[3]}")
     return _within("model.", tensors)
+
+
+def _check_index(path: Path) -> None:
+    """Only a loop's shards have digests of the file that says where each piece lies."""
+    manifest = ownership.manifest_of(path)
+    for rank in range(manifest["ranks"]) if "slots" in manifest else ():
+        with open(path / shards.file_name(rank), "rb") as file:
+            entries = shards.read_index(file).entries
+        metadata.check(path, metadata.Slots(manifest["ranks"], *manifest["slots"]), rank, *entries)
 
 
 def _of_lightning(path: Path) -> Weights:
@@ -124,7 +139,8 @@ def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -
     }
     model = Model(STATE_DICT, own)
     if not own and f"{_TRAINERS_SHARDS}/.metadata" in files:
-        model.weights = _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
+        sharded = _within("model.", _tensors_in(path / _TRAINERS_SHARDS))
+        model.weights = {bare(name): each for name, each in sharded.items()}
     elif not own:
         raise UnknownLayoutError("it has no safetensors")
     settings = next(filter(None, map(_settings_in, (path, *relatives))), {})
@@ -135,12 +151,20 @@ def _of_trainer(path: Path, described: Description, relatives: Sequence[Path]) -
         model.format = ADAPTER
     elif "config.json" in model.ungraded:
         model.format = HUGGING_FACE
+    elif lacking := described.names.keys() - model.weights.keys() - _names_in(own):
+        raise UnknownLayoutError(f"it does not hold the model's {min(lacking)} as one plain tensor")
     elif not described.names:
         model.remarks.append("No config.json is left. If the model has one, give it with --add.")
     state = json.loads(read_file(path / _TRAINERS_STATE))
     if (best := state.get("best_global_step")) not in (None, state["global_step"]):
         model.remarks.append(f"Trainer's best model is that of step {best}. For it: --step {best}")
     return model
+
+
+def _names_in(files: Mapping[str, tuple[Path, str]]) -> set[str]:
+    paths = (path for name, (path, _) in files.items() if name.endswith(".safetensors"))
+    opened: Iterable[Any] = (safe_open(each, "pt") for each in paths)
+    return {bare(name) for each in opened for name in each.keys()}  # noqa: SIM118
 
 
 def _settings_in(path: Path) -> dict[str, tuple[Path, str]]:

@@ -16,18 +16,20 @@ from torch import Tensor
 
 from replayaudit.record.files import copy_file
 from replayaudit.torch.checkpoint import ownership
-from replayaudit.torch.delivery.sources import ADAPTER, Model, UnknownLayoutError, Weights
+from replayaudit.torch.checkpoint.saved_names import bare
+from replayaudit.torch.delivery.sources import ADAPTER, AS_SAVED, Model, UnknownLayoutError, Weights
 
 #: Tensors go into one file until it is this large. About three times as much is in memory.
 FILE_BYTES = 4 << 30
-_READ_BYTES = 1 << 20
+_READ_BYTES, _MOST_HEADER_BYTES = 1 << 20, 100_000_000
 
 
 def write(model: Model, out: Path) -> dict[str, str]:
     """Returns each file's SHA-256. Raises ValueError if one is not as certified."""
     if not (model.weights or model.copies):
         raise UnknownLayoutError("no weights were found in it")
-    digests = {name: _copy(*each, _place(out, name)) for name, each in model.copies.items()}
+    renames, copies = model.format != AS_SAVED, model.copies.items()
+    digests = {name: _copy(*each, _place(out, name), renames) for name, each in copies}
     texts, stem = dict(model.texts), "adapter_model" if model.format == ADAPTER else "model"
     parts, size_bytes = list[tuple[Path, list[str], str]](), 0
     for tensors in _in_parts(model.weights, whole=model.format == ADAPTER):
@@ -59,16 +61,33 @@ def _place(out: Path, name: str) -> Path:
     return path
 
 
-def _copy(source: Path, certified: str, path: Path) -> str:
+def _copy(source: Path, certified: str, path: Path, renames: bool) -> str:
+    """With `renames`, the copy's tensors get the bare model's names."""
     copy_file(source, path)
-    own, public = xxhash.xxh3_128(), hashlib.sha256()
+    start, names = _names_in(path) if renames else (b"", b"")
+    own = xxhash.xxh3_128(start + names)
+    public = hashlib.sha256(wanted := start + bare(names.decode()).encode().ljust(len(names)))
+    if wanted != start + names:
+        with open(path, "r+b") as file:
+            file.write(wanted)
     with open(path, "rb") as file:
+        if file.read(len(wanted)) != wanted:
+            raise ValueError(f"{path.name} was not written as certified; try on another machine")
         while data := file.read(_READ_BYTES):
             own.update(data)
             public.update(data)
     if own.hexdigest() != (certified or ownership.digest_of(source)):
         raise ValueError(f"the copy of {source} is not the file that was certified")
     return public.hexdigest()
+
+
+def _names_in(path: Path) -> tuple[bytes, bytes]:
+    """What comes before the JSON that names a file's tensors, and that. Spaces may follow it."""
+    if path.name.endswith(".safetensors.index.json"):
+        return b"", path.read_bytes()
+    with open(path, "rb") as file:
+        length = file.read(8 * (path.suffix == ".safetensors"))
+        return length, file.read(min(int.from_bytes(length, "little"), _MOST_HEADER_BYTES))
 
 
 def _in_parts(weights: Weights, whole: bool) -> Iterator[dict[str, Tensor]]:

@@ -15,6 +15,7 @@ from typing import Any, Self
 from torch import Tensor, nn
 from torch.distributed.fsdp import FSDPModule
 
+from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.files import files_in, make_folder, read_checked, write_checked
 from replayaudit.torch.internals import buffers_of, children_of, non_persistent, parameters_of
 
@@ -25,7 +26,7 @@ log = logging.getLogger("replayaudit")
 
 @dataclasses.dataclass
 class Description:
-    """It is of rank 0's modules, which in a pipeline are only a part of the model."""
+    """It is of the whole model, of which a pipeline's rank has only a part."""
 
     #: Each key of the bare model's `state_dict`, with the name that the audit has for its value.
     names: dict[str, str] = dataclasses.field(default_factory=dict)
@@ -59,6 +60,13 @@ class Description:
                         described.names[name] = first_names[id(tensor)]
         return described
 
+    @classmethod
+    def of_job(cls, channel: SideChannel, named_modules: Sequence[tuple[str, nn.Module]]) -> Self:
+        """All ranks call it. The settings are rank 0's."""
+        mine = cls.of(named_modules)
+        mine.files = {} if channel.rank else mine.files
+        return cls(**json.loads(channel.all_reduce(json.dumps(vars(mine)).encode(), _merged)))
+
     def write(self, folder: Path, attempt: int) -> None:
         make_folder(folder / _FOLDER, parents=True)
         write_checked(folder / _FOLDER / str(attempt), json.dumps(vars(self)).encode())
@@ -69,6 +77,14 @@ class Description:
         starts = (int(each.name) for each in files_in(folder / _FOLDER) if each.name.isdecimal())
         start = max((each for each in starts if each <= attempt), default=0)
         return cls(**json.loads(read_checked(folder / _FOLDER / str(start)) or "{}"))
+
+
+def _merged(items: list[bytes]) -> bytes:
+    whole = Description()
+    for each in (Description(**json.loads(text)) for text in dict.fromkeys(items)):
+        whole.names, whole.files = each.names | whole.names, each.files | whole.files
+        whole.hidden = sorted({*whole.hidden, *each.hidden})
+    return json.dumps(vars(whole)).encode()
 
 
 def _tensors_of(prefix: str, module: nn.Module) -> Iterator[tuple[str, Tensor, bool]]:
