@@ -158,7 +158,7 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 		c.Meaning += fmt.Sprintf(" The script ended its training early, at step %d of %d.", chosen.Step, planned)
 	}
 	// Only now are all of the checkpoint's files hashed, so that damage in the meantime counts too.
-	digest, err := draft.Publish(c, func() error {
+	digest, err := draft.Certify(c, func() error {
 		now, _, err := d.choose(ctx, folder, false)
 		if err == nil && (now.Path != chosen.Path || now.State != chosen.State || now.Grade != chosen.Grade) {
 			err = fmt.Errorf("%s is damaged or no longer on offer; give the command again", chosen.Path)
@@ -168,8 +168,12 @@ func (d deliverer) deliver(ctx context.Context, out string) error {
 	if err != nil {
 		return err
 	}
-	if err = exports.Add(folder, filepath.Join(draft.Out, delivery.CertificateName), made.Lineage); err != nil {
+	// It is listed first, or a kill could leave a model that no doubt reaches.
+	if err = exports.Add(folder, draft.Out, filepath.Join(draft.Path, delivery.CertificateName), made.Lineage); err != nil {
 		fmt.Fprintf(d.q.err, "If a doubt about this model comes later, it will get no mark: %v.\n", err)
+	}
+	if err = draft.Publish(); err != nil {
+		return err
 	}
 	for _, each := range made.Remarks {
 		fmt.Fprintln(d.q.err, each)

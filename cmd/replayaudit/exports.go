@@ -18,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/exports"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/incident"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -95,6 +96,10 @@ func (q *query) visibleFolder(ctx context.Context, run string) (folder string, e
 }
 
 func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]exports.Export, error) {
+	lossOf := func(*api.CheckpointStatus) string { return "" }
+	if label, err := identity.ReadLabel(folder); err == nil && q.ownService == "" { // A restored ledger may have lost the doubt.
+		lossOf = notes.Losses(folder, label.Run, func() *api.Held { return q.held(ctx, run) })
+	}
 	return exports.Settle(folder, only, func(l *pb.Lineage) (string, error) {
 		noted, err := client.NotedDoubts(folder, run)
 		if err != nil {
@@ -104,7 +109,7 @@ func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]
 		if err == nil && answer.State == nil {
 			err = exitError{exitUnknownRun, fmt.Errorf("the service does not know the run %q", run)}
 		}
-		return cmp.Or(answer.GetState().GetProblem(), answer.GetState().GetDoubt()), err
+		return cmp.Or(answer.GetState().GetProblem(), answer.GetState().GetDoubt(), lossOf(&api.CheckpointStatus{Attempt: l.Attempt, Step: l.Step})), err
 	})
 }
 

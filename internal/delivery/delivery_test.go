@@ -30,7 +30,7 @@ func TestAnyChangeButAHiddenFileFailsTheCheck(t *testing.T) {
 	} {
 		out := t.TempDir()
 		d, c := drafted(t, out)
-		digest, err := d.Publish(c, sound)
+		digest, err := publish(d, c, sound)
 		d.Close()
 		if _, found, unchecked := Check(out); errors.Join(err, unchecked) != nil || found != digest {
 			t.Fatal(err, unchecked)
@@ -54,7 +54,7 @@ func TestADeliveryThatIsCutShortLeavesNothingThatPasses(t *testing.T) {
 	} {
 		out := filepath.Join(t.TempDir(), "model")
 		d, c := drafted(t, out)
-		_, err := d.Publish(c, func() error { return spoil(d) })
+		_, err := publish(d, c, func() error { return spoil(d) })
 		if _, _, unchecked := Check(d.Path); err == nil || unchecked == nil || errors.Is(err, syscall.ENOSPC) != (name == "a full disk") {
 			t.Error(name, err, unchecked)
 		}
@@ -79,10 +79,17 @@ func TestADeliveryTakesOverOnlyADeadDraftAndOverwritesNothing(t *testing.T) {
 	if d.Add(c, weights) == nil {
 		t.Error("weights without a grade were added")
 	}
-	_, err := d.Publish(c, sound)
+	_, err := publish(d, c, sound)
 	fixture.Must(t, err)
 	d.Close()
 	if _, err := Begin(out); err == nil {
 		t.Error("a delivery would be overwritten")
 	}
+}
+
+func publish(d *Draft, c *Certificate, isStillSound func() error) (digest string, err error) {
+	if digest, err = d.Certify(c, isStillSound); err != nil {
+		return "", err
+	}
+	return digest, d.Publish()
 }

@@ -103,9 +103,9 @@ func mayHoldWeights(name string) bool {
 	return slices.Contains([]string{".safetensors", ".bin", ".pt", ".pth", ".ckpt"}, filepath.Ext(strings.TrimSuffix(name, ".index.json")))
 }
 
-// Publish certifies the draft and gives it its place. It returns the certificate's SHA-256.
+// Certify gives the draft its certificate, and returns that file's SHA-256.
 // isStillSound is asked once the files are on the disk, which may have taken long.
-func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest string, err error) {
+func (d *Draft) Certify(c *Certificate, isStillSound func() error) (digest string, err error) {
 	if err = syncAll(d.Path); err != nil {
 		return "", err
 	} else if err = isStillSound(); err != nil {
@@ -122,10 +122,15 @@ func (d *Draft) Publish(c *Certificate, isStillSound func() error) (digest strin
 	if _, digest, err = Check(d.Path); err != nil {
 		return "", fmt.Errorf("what was written does not read back: %w", err)
 	}
-	if err = unix.Rename(d.Path, d.Out); err != nil { // Unlike os.Rename, it replaces an empty folder.
-		return "", fmt.Errorf("cannot make %s: %w", d.Out, err)
+	return digest, nil
+}
+
+// Publish gives a certified draft its place.
+func (d *Draft) Publish() error {
+	if err := unix.Rename(d.Path, d.Out); err != nil { // Unlike os.Rename, it replaces an empty folder.
+		return fmt.Errorf("cannot make %s: %w", d.Out, err)
 	}
-	return digest, sync(filepath.Dir(d.Out))
+	return sync(filepath.Dir(d.Out))
 }
 
 func syncAll(folder string) error {

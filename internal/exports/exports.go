@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -45,17 +46,19 @@ type entry struct {
 	File      string          `json:"file"`
 	Size      int64           `json:"size"`
 	WrittenNs int64           `json:"written_ns"`
+	// Above has the inodes of the folders above it, from its parent up to its storage's top.
+	Above []uint64 `json:"above"`
 }
 
 func listingOf(folder string) string { return filepath.Join(folder, "exports", "in-doubt") }
 
-// Add lists the folder that holds a file among a run's exports.
-func Add(folder, file string, lineage json.RawMessage) error {
+// Add lists out among a run's exports. file is in the draft beside it, which is about to get that name.
+func Add(folder, out, file string, lineage json.RawMessage) error {
 	info, err := os.Stat(file)
 	if err != nil {
 		return err
 	}
-	e := entry{filepath.Join(filepath.Dir(file), MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano()}
+	e := entry{filepath.Join(out, MarkName), lineage, info.Name(), info.Size(), info.ModTime().UnixNano(), inodesAbove(out)}
 	var earlier entry // It may have been renamed, to make way for this one.
 	if data, err := storage.ReadFile(e.placeIn(folder)); err == nil && json.Unmarshal(data, &earlier) == nil {
 		if path, isSame := earlier.find(); isSame && path != earlier.path() {
@@ -131,13 +134,15 @@ func settle(folder, listed string, doubtOf func(*pb.Lineage) (string, error)) (*
 			return nil, nil
 		}
 		path, isSame := e.find()
-		if path == "" {
+		if path == "" && e.wasDeleted() {
 			e.forget(listed)
 			return nil, nil
 		}
 		doubt, err := doubtOf(lineage)
-		if err != nil {
+		if err != nil || path == "" && doubt == "" {
 			return nil, err
+		} else if path == "" {
+			return &Export{e.path(), lineage.Attempt, lineage.Step, doubt}, fmt.Errorf("%s is in doubt, and may lack its mark, since this machine does not see its storage", e.path())
 		}
 		if now, _ := storage.ReadFile(listed); string(now) != string(data) {
 			continue
@@ -203,11 +208,41 @@ func (e entry) isAt(path string) bool {
 	return err == nil && info.Size() == e.Size && info.ModTime().UnixNano() == e.WrittenNs
 }
 
-// forget drops the entry and the mark of an export that was deleted. Storage that this machine lacks has no such folder.
+// wasDeleted is for a missing export. It reports whether its storage is here, and not just that storage's mount point.
+// An older entry has no inodes, so its folder must do.
+func (e entry) wasDeleted() bool {
+	folder := e.path()
+	for _, inode := range e.Above {
+		folder = filepath.Dir(folder)
+		if info, err := os.Stat(folder); err == nil && info.Sys().(*syscall.Stat_t).Ino == inode {
+			return true
+		}
+	}
+	return len(e.Above) == 0 && !isMissing(filepath.Dir(folder))
+}
+
+func inodesAbove(path string) (inodes []uint64) {
+	for device := uint64(0); path != filepath.Dir(path); path = filepath.Dir(path) {
+		var folder syscall.Stat_t
+		if syscall.Stat(filepath.Dir(path), &folder) != nil || len(inodes) > 0 && folder.Dev != device {
+			break
+		}
+		inodes, device = append(inodes, folder.Ino), folder.Dev
+	}
+	return inodes
+}
+
+// forget drops the entry and the mark of an export that was deleted.
 func (e entry) forget(listed string) {
-	if info, err := os.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && !isMissing(filepath.Dir(e.path())) {
+	if info, err := os.Stat(listed); err == nil && time.Since(info.ModTime()) > keepMissing && e.isFolderAsItWas() {
 		_, _ = storage.Remove(e.Mark), storage.Remove(listed)
 	}
+}
+
+// isFolderAsItWas is false if another folder has taken the name of the export's own, which may then come back.
+func (e entry) isFolderAsItWas() bool {
+	now := inodesAbove(e.path())
+	return len(now) == 0 || len(e.Above) == 0 || now[0] == e.Above[0]
 }
 
 func isMissing(path string) bool {

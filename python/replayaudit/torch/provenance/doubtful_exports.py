@@ -148,6 +148,8 @@ class DoubtfulExports:
                         self._mark_if_there(moved)
 
     def _list(self, export: Path, entry: dict[str, Any]) -> None:
+        above = [each.stat() for each in export.parents]  # They tell a deletion from an unmounting.
+        entry["above"] = [each.st_ino for each in above if each.st_dev == above[0].st_dev]
         self._entries[export], _jobs[export] = entry, self
         make_folder(self._listing, parents=True)
         write_file(self._place_of(entry), json.dumps(entry).encode())
