@@ -56,7 +56,7 @@ func checkVisible(c *pb.Checkpoint) error {
 		return errNoFolder
 	}
 	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
-	parent, _, moved := strings.Cut(filepath.Join(c.GetPath()), "/"+movedAside+"/")
+	parent, _, moved := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
 	if !moved {
 		parent = filepath.Dir(parent)
 	}
@@ -65,6 +65,8 @@ func checkVisible(c *pb.Checkpoint) error {
 		return nil
 	} else if errors.Is(err, unix.EIO) {
 		err = fmt.Errorf("%w: %w", errNoFolder, err)
+	} else {
+		err = errNoFolder
 	}
 	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
 		for _, label := range []string{"run.json", "replayaudit/run.json"} {
@@ -73,7 +75,7 @@ func checkVisible(c *pb.Checkpoint) error {
 			}
 		}
 	}
-	return cmp.Or(err, errNoFolder)
+	return err
 }
 
 // IsEmpty reports whether a folder is known to hold nothing. So does a mount point whose storage is away.
