@@ -112,3 +112,15 @@ func (c *cluster) load(t testing.TB, holder string) *credential.Credential {
 	fixture.Must(t, err)
 	return loaded
 }
+
+func TestWorkersAreNeverHandedAnOperatorsOrANodesCredential(t *testing.T) {
+	secrets := t.TempDir()
+	expect(t, "credentials --node=n0 --host=h0 --reader=bo --operator=ana "+secrets, 0)
+	for holder, isHanded := range map[string]bool{"operator-ana": false, "node-n0": false, "host-h0": true, "reader-bo": true, "only-on-hosts": true} {
+		path := filepath.Join(secrets, holder)
+		t.Setenv("REPLAYAUDIT_CREDENTIAL", path)
+		if slices.Contains(credential.EnvironForWorkers(), "REPLAYAUDIT_CREDENTIAL="+path) != isHanded {
+			t.Errorf("%s: want %t", holder, isHanded)
+		}
+	}
+}

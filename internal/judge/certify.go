@@ -120,6 +120,7 @@ func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certifica
 		Grade: l.Grade, Earned: l.Grade, LineageDigest: l.Digest,
 		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
 		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named, TakenAsGiven: l.TakenAsGiven,
+		Given: r.Checkpoint.Given, Launch: new(ev.Launch.GetFirstAttempt()),
 	}
 	if l.Grade != pb.Grade_clean {
 		c.LastPassedSample, c.Budget = l.LastPassedSample, l.Budget
@@ -203,7 +204,7 @@ func (j *Judge) proposeCertificates(p *proposal) {
 		if grade == pb.Grade_pending {
 			await.of(c)
 		}
-		if isDraft := i >= len(candidates); (isDraft || grade != pb.Grade_pending) && len(due) < maxProposalEntries {
+		if isDraft := i >= len(candidates); (isDraft && !j.awaitsList(c) || !isDraft && grade != pb.Grade_pending) && len(due) < maxProposalEntries {
 			c = proto.CloneOf(c)
 			c.Grade, c.Reason, c.Time = grade, reason, nil
 			due = append(due, &pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})

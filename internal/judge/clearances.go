@@ -149,9 +149,9 @@ func (j *Judge) accusedReplayer(c *clearance) string {
 // cleared has, by chip, the steps that cast no doubt on its account. They are in order, and apart.
 type cleared map[ChipID]spans
 
-// clearedSteps sums up the clearances that stand.
+// clearedSteps sums up the clearances that stand, and the attempts that a chip had no part in.
 func (j *Judge) clearedSteps() cleared {
-	lb, all := &j.doubts.lookBacks, cleared{}
+	lb, all := &j.doubts.lookBacks, j.absences()
 	for id, at := range lb.byChip {
 		for _, c := range at.clearances {
 			if len(c.matched) == 0 || lb.beyondReplays[id.Serial] || j.accusedReplayer(c) != "" {

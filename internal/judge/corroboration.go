@@ -22,6 +22,9 @@ const (
 type corroboration struct {
 	// recorded is the newest attempt in a ledger entry that two hosts back, or 0.
 	recorded uint32
+	// beganOnOneHost says that the run's first report was of one host, and grew that several have trained it since.
+	// Verifiers and replayers are no part of the job, though their hosts back entries.
+	beganOnOneHost, hasFacts, grew bool
 	// heard is the newest attempt that records from two different hosts have reached.
 	heard uint32
 	// newestHost is the host whose records have reached the newest attempt, newestAttempt.
@@ -62,6 +65,13 @@ func (j *Judge) takePostponed() {
 func (j *Judge) ForgetPostponed() { j.corroboration.postponed, j.corroboration.postponedBytes = nil, 0 }
 
 func (c *corroboration) apply(e *pb.Entry) {
+	if f := e.GetFacts(); f != nil && !c.hasFacts {
+		c.beganOnOneHost, c.hasFacts = f.Hosts == 1, true
+	}
+	// Verifiers send no launch. Earlier releases did not record that, but only a proof or an exact job is clean.
+	if saved := e.GetCertificate(); len(saved.GetReportedBy()) > 1 {
+		c.grew = c.grew || saved.GetLaunch() > 0 || saved.Earned == pb.Grade_screened || saved.Earned == pb.Grade_sampled
+	}
 	switch {
 	case len(e.GetCertificate().GetReportedBy()) > 1:
 		c.recorded = max(c.recorded, e.GetCertificate().Attempt)
@@ -109,8 +119,11 @@ func (j *Judge) confirmsNotDeterministic(ev *pb.Evidence) bool {
 	return ok && first != ev.Sender.Host || ev.GetReport().Hosts == 1 && len(j.hosts.values) == 1
 }
 
-// Confirmed reports whether the run's stream has an entry that at least two hosts back.
-func (j *Judge) Confirmed() bool { return j.corroboration.recorded > 0 }
+// Confirmed reports whether the run's stream has an entry that at least two hosts back, and the job has had several.
+func (j *Judge) Confirmed() bool {
+	c := &j.corroboration
+	return c.recorded > 0 && (!c.beganOnOneHost || c.grew)
+}
 
 // isSingleHostReport reports whether a record is a report from a single-host job, in a run that has had more
 // hosts. Such a job can have nothing certified, so the report is settled without being read.

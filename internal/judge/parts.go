@@ -78,7 +78,7 @@ func (j *Judge) Tick() (isDue bool) {
 		}
 		ps.hasGrown = false
 	}
-	return isDue
+	return j.tickLists() || isDue
 }
 
 // hold keeps what is new in a host's launch, which may be nil. What does not fit comes again.

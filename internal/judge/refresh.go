@@ -13,6 +13,9 @@ import (
 // evictionSlack is how many checkpoints a judge with lazy doubts lets gather before it evicts, since that needs their doubts.
 const evictionSlack = maxCheckpoints / 4
 
+// mostCheckpoints bounds memory if Evict is not called in time. A run that saves each minute has so many after 90 days.
+const mostCheckpoints = 32 * maxCheckpoints
+
 type refresh struct {
 	// mu is for the judge's readers, of which the first does the work.
 	mu sync.Mutex
@@ -21,8 +24,8 @@ type refresh struct {
 	// steps are those that the Doubts were worked out from. It is nil if none were.
 	steps *inDoubt
 	// sum is what Doubtful gives without notes, or nil after any change to the ledger or to what other runs say.
-	sum            atomic.Pointer[Doubtful]
-	batching, lazy bool
+	sum                          atomic.Pointer[Doubtful]
+	batching, lazy, evictsOnCall bool
 }
 
 // WorkOutDoubtsLazily leaves that work until a Doubt is asked for, so that a node which nobody asks does none. The
@@ -52,10 +55,23 @@ func (j *Judge) updateDoubts(from point) {
 }
 
 func (j *Judge) catchUpOnDoubts() {
-	if !j.refresh.lazy || len(j.checkpoints.all) > maxCheckpoints+evictionSlack {
-		j.refreshDoubts()
-		j.forgetOldCheckpoints()
+	if !j.refresh.lazy || j.IsCrowded() && !j.refresh.evictsOnCall || len(j.checkpoints.all) > mostCheckpoints {
+		j.Evict()
 	}
+}
+
+// EvictOnlyOnCall keeps old checkpoints until Evict is called. Which are spared depends on what other runs say, and a
+// node that catches up reads the runs in any order.
+func (j *Judge) EvictOnlyOnCall() { j.refresh.evictsOnCall = true }
+
+// IsCrowded reports whether it is time to call Evict.
+func (j *Judge) IsCrowded() bool { return len(j.checkpoints.all) > maxCheckpoints+evictionSlack }
+
+// Evict forgets the oldest checkpoints, but not those that a job in doubt would go back to.
+func (j *Judge) Evict() {
+	j.refreshDoubts()
+	j.forgetOldCheckpoints()
+	j.refresh.sum.Store(nil)
 }
 
 // refreshDoubts brings every checkpoint's Doubt up to date. It returns the steps in doubt, or nil if it needed none.

@@ -168,10 +168,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // append writes at the place that the request gives, so a request that is repeated meanwhile does no harm.
 func (h *handler) append(w http.ResponseWriter, r *http.Request, name string) error {
-	if err := h.root.Mkdir(path.Dir(name), 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := h.root.Mkdir(path.Dir(name), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	file, err := h.root.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o666)
+	file, err := h.root.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

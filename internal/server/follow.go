@@ -73,6 +73,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	}
 	// Reads wait for this, so use the node's own copy and ask no majority. That copy holds only committed
 	// entries.
+	whole := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	for _, grown := range streams {
@@ -99,6 +100,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	}
 	s.admitVouchedHosts()
 	s.passOnNamings()
+	s.evict(whole)
 	if !old.caughtUp {
 		s.Credential.ConfirmRevocations()
 		if err := s.noteDistrust(); err != nil { // An earlier release may have run it last.
@@ -109,6 +111,20 @@ func (s *server) catchUp(ctx context.Context) error {
 	s.followed.Store(&followed{revision: revision, caughtUp: true, replaced: make(chan struct{})})
 	close(old.replaced)
 	return nil
+}
+
+// evict lets long runs forget old checkpoints. Call it only once their judges have heard what all other runs say.
+func (s *server) evict(ctx context.Context) {
+	for _, r := range s.recordedRuns() {
+		r.entries.RLock()
+		isCrowded := r.judge.IsCrowded()
+		r.entries.RUnlock()
+		if isCrowded && !s.inherit(ctx, r)[r].isIncomplete() {
+			r.entries.Lock()
+			r.judge.Evict()
+			r.entries.Unlock()
+		}
+	}
 }
 
 // checkNoneLost fails if memory has entries of a stream that the ledger lacks altogether, as after an override.

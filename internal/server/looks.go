@@ -38,7 +38,9 @@ type view struct {
 	patience time.Duration
 	// gaveUp says that it has waited in vain. awaits and lacks say that it misses a look: one that may soon end, or one that hangs.
 	gaveUp, awaits, lacks atomic.Bool
-	waitedNs              atomic.Int64
+	// isBlind says that the look which hangs is one that no caller can make up for.
+	isBlind  atomic.Bool
+	waitedNs atomic.Int64
 }
 
 type viewKey struct{}
@@ -64,6 +66,7 @@ func (v *view) ofAnotherRun() *view { return &view{began: v.began, patience: v.p
 func (v *view) restsOn(other *view) {
 	v.awaits.CompareAndSwap(false, other.awaits.Load())
 	v.lacks.CompareAndSwap(false, other.lacks.Load())
+	v.isBlind.CompareAndSwap(false, other.isBlind.Load())
 }
 
 func (v *view) isIncomplete() bool { return v.awaits.Load() || v.lacks.Load() }

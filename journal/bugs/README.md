@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A clean step 0 was given in place of what another run's naming had put in doubt](clean-step-0-is-given-for-a-chip-named-elsewhere.md)
 - [A coarse clock misleads a DDP job's restart](a-coarse-clock-misleads-a-ddp-restart.md)
 - [A cold start lost verdicts though `--cluster` named the replaced machine's successor](cold-start-overlooks-a-listed-successor.md)
+- [A cold start waited for 75 syncs in a row](a-cold-start-waits-for-75-syncs.md)
 - [A collective that failed, or a group that was destroyed, stopped a healthy job](a-failed-collective-stops-a-healthy-job.md)
 - [A collective that was never awaited stopped a healthy job](a-collective-that-is-never-awaited-stops-a-healthy-job.md)
 - [A command on another machine took a running job's ledger](second-writer-of-an-own-ledger.md)
@@ -144,6 +145,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](job-without-reruns-restarts-with-other-bits.md)
 - [A DDP whose gradients were dropped counted as not yet trained](a-ddp-with-dropped-gradients-looks-untrained.md)
+- [A dead mount hid an origin's doubt](a-dead-mount-hides-an-origins-doubt.md)
 - [A DeepSpeed checkpoint with a wrongly written buffer was certified](deepspeed-buffers-not-read-back.md)
 - [A DeepSpeed job got an earlier experiment's weights](deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed restart draws another first batch](a-deepspeed-restart-draws-another-first-batch.md)
@@ -204,9 +206,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A healthy run lost its checkpoints when its origin's proof was pruned](pruned-proof-doubts-the-heir.md)
 - [A healthy step was redone as another step](step-is-redone-with-other-bits.md)
 - [A hidden write got a healthy chip named](hidden-write-gets-a-healthy-chip-named.md)
+- [A hook could not call `replayaudit`](a-hook-cannot-call-replayaudit.md)
 - [A hook's limit was saved up](hook-limit-is-saved-up.md)
 - [A host that had filled the ledger could not be revoked](a-full-ledger-refuses-a-revocation.md)
 - [A host's certificate can make a node read without end](a-certificate-makes-a-node-read-without-end.md)
+- [A hung home folder kept a node from starting](a-hung-home-folder-keeps-a-node-from-starting.md)
 - [A job could hang as its audit ended during a background save](a-job-hangs-as-it-ends-during-a-background-save.md)
 - [A job crashed on storage without hard links](storage-without-hard-links.md)
 - [A job on NCCL could not start if its hosts' names led to loopback](gloo-binds-by-the-hosts-name.md)
@@ -260,6 +264,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
 - [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
+- [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
+- [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
+- [A restarted node forgot a long run's resume point](a-restarted-node-forgets-the-resume-point.md)
+- [Every user of a host could read the replay log](every-user-can-read-the-replay-log.md)
+- [One proof ended a one-host run's grades and suspects](a-proof-ends-a-one-host-runs-grades.md)
+- [Restarts hide steps from a look back, and delete the way back](restarts-hide-steps-and-ways-back.md)
+- [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
 - [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
@@ -684,6 +695,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Weights that are loaded late, or by way of another model, lose their origin](late-or-copied-weights-lose-their-origin.md)
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](weights-that-are-set-before-the-loop.md)
 - [What was found just after a move missed the run's heirs](findings-just-after-a-move-miss-its-heirs.md)
+- [Who took part in an attempt was guessed from certificates](who-took-part-was-guessed-from-certificates.md)
 - [Who was named depended on the order in which evidence arrived](storm-loses-a-case.md)
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](a-late-naming-lets-a-barred-witness-count.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](an-insecure-node-accepts-any-host-name.md)
@@ -694,6 +706,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [With TLS, a run refused its repaired chip in another host](repaired-chip-in-another-host-is-refused.md)
 - [Without a quorum the Slurm prolog passed a named host](the-prolog-passes-a-named-host.md)
 - [Without root, a verifier could not write beneath another group's folder](a-verifier-cannot-write-beneath-another-groups-folder.md)
+- [Workers got the operator's credential](workers-get-the-operators-credential.md)
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)
 - [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)

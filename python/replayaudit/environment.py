@@ -27,7 +27,7 @@ _SYNONYMS = {
 #: Those that the product sets or reads elsewhere, and those that Kubernetes sets for a service.
 _NOT_FOR_A_JOB = re.compile(
     "OFFERED(_BY|_LATER|_IN_DOUBT)?|LOOK_BACK|DISCARDED|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT"
-    "|CHIP|SERIAL|STEP|TEST_MAIN|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
+    "|REHEARSAL|CHIP|SERIAL|STEP|TEST_MAIN|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
 )
 #: Those in which any text would pass for a path.
 _PATHS = "CREDENTIAL", "FOLDER", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER", "RESUME", "SPOOL", "VERIFY"

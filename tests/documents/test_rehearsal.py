@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from replayaudit.standin import incident
 from replayaudit.standin.incident import FAULTY, HOSTS
 from replayaudit.standin.links import loopback_address
 
@@ -44,3 +45,17 @@ def test_a_rehearsal_under_tls_reaches_the_hook_and_leaves_nobody_named(tmp_path
     assert set((tmp_path / "told").read_text().splitlines()) == {f"{FAULTY} 1"}
     [seen] = json.loads(status.stdout)["runs"]
     assert seen["run"].startswith("rehearsal-") and (seen["named"], seen["unrepaired"]) == (1, 0)
+
+
+def test_it_takes_back_only_its_own_accused_hosts(monkeypatch):
+    machines = {"real": "named", HOSTS[0]: "repaired", HOSTS[1]: "named"}
+    listed = json.dumps({"machines": [{"host": h, "state": s} for h, s in machines.items()]})
+    repaired = []
+
+    def ask(verb, *words):
+        repaired.extend(words[:1] if verb == "repair" else ())
+        code = {"machines": 1, "check": 5, "repair": 0}[verb]
+        return subprocess.CompletedProcess(words, code, listed)
+
+    monkeypatch.setattr(incident, "ask", ask)
+    assert incident.take_back() and repaired == [HOSTS[1]]

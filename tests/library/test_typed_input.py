@@ -118,6 +118,16 @@ def test_the_command_knows_the_same_variables():
     assert known == f"^({'|'.join(VARIABLES)}|{_NOT_FOR_A_JOB.pattern})$"
 
 
+def test_every_variable_that_the_product_sets_is_one_that_it_accepts():
+    root = Path(__file__).parents[2]
+    sources = [*root.glob("cmd/**/*.go"), *root.glob("internal/**/*.go")]
+    sources += [*root.glob("python/**/*.py"), *root.glob("examples/**/*.sh")]
+    texts = (each.read_text() for each in sources if not each.name.endswith("_test.go"))
+    names = {name for text in texts for name in re.findall(r"\bREPLAYAUDIT_([A-Z_]+)\b", text)}
+    assert "EVENT" in names
+    assert not [name for name in names - set(VARIABLES) if not _NOT_FOR_A_JOB.fullmatch(name)]
+
+
 def test_every_variable_that_the_library_reads_is_known_to_the_check():
     sources = (Path(__file__).parents[2] / "python").rglob("*.py")
     read = {n for each in sources for n in re.findall(r'"REPLAYAUDIT_(\w+)"', each.read_text())}

@@ -116,3 +116,12 @@ def test_a_server_refuses_another_runs_secret_and_any_file_but_a_log(tmp_path):
     with pytest.raises(OSError, match="name of a log"):
         remote.append(0, "../../secret", 6, b"more")
     assert (tmp_path / "secret").read_bytes() == b"secret"
+
+
+def test_no_other_user_can_read_a_log_or_have_it_written_into_an_open_folder(tmp_path, disks):
+    folders = [disks[0].parent, *disks[0].glob("rank-*")]
+    assert [each.stat().st_mode & 0o777 for each in folders] == [0o700] * 3
+    (planted := tmp_path / "planted").mkdir()
+    planted.chmod(0o777)
+    with pytest.raises(OSError, match="no other can write to"):
+        Server(folder_of(planted, "b"), tmp_path, tmp_path / NOTES, "127.0.0.1").ensure()

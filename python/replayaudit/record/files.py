@@ -238,3 +238,19 @@ def write_from_reserve(path: Path, data: bytes, reserve: Path) -> None:
     finally:
         draft.unlink(missing_ok=True)
     sync_folder(path.parent)
+
+
+def make_private(folder: Path, unless: int = 0o022) -> None:
+    """Makes a folder for this user alone, in a place where another user may have made it first.
+
+    Raises OSError if it is another's, or its mode has a bit of `unless`.
+    """
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    found = folder.lstat()
+    if not S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & unless:
+        raise PermissionError(
+            f"{folder} is not a folder that this user owns and no other can write to; "
+            "have it removed"
+        )
+    if found.st_mode & 0o077:  # An earlier release made it.
+        folder.chmod(0o700)

@@ -140,7 +140,11 @@ def play(run: str, log: Path) -> bool:
 
 def take_back() -> bool:
     """Records a repair of each made-up host that is named or suspected. Whether none is left."""
-    accused = [each for each in HOSTS if ask("check", "--host", each).returncode]
+    # `check` cannot pass a host that no run has had while a real chip is accused.
+    if (answer := ask("machines", "--json")).returncode not in (0, 1):
+        return False
+    listed = json.loads(answer.stdout).get("machines", ())
+    accused = [m["host"] for m in listed if m["host"] in HOSTS and m["state"] != "repaired"]
     return not sum(ask("repair", each, "--note", "rehearsed").returncode for each in accused)
 
 

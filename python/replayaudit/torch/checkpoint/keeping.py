@@ -121,6 +121,7 @@ class Keeper:
                 )
                 world.spool.note_attempt(report.lineage.attempt)
                 folder.note_launch(report.lineage.attempt, ())
+                report.checkpoint.given = not folder.inherited().ByteSize()
                 if world.roster.host_count == 1:
                     folder.note_one_host(report.lineage.attempt)
                 folder.note_origin_report(report)

@@ -321,7 +321,8 @@ class LogWriter:
             self._sizes = self._earlier_files()
         sizes = self._sizes
         if not self._file or time.monotonic() > self._looked_s + SPACE_S:
-            log_files.rank_folder(self._log, self._rank).mkdir(parents=True, exist_ok=True)
+            # It holds weights and data, and may lie where the run's folder does not guard it.
+            log_files.rank_folder(self._log, self._rank).mkdir(0o700, parents=True, exist_ok=True)
             free_bytes = shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
             self._room_bytes = int(self._room_in(free_bytes, self.share) / self._ranks)
             most = min(2 * self.share, (1 + self.share) / 2)

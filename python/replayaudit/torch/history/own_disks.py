@@ -13,6 +13,7 @@ import itertools
 import json
 import shutil
 import ssl
+import stat
 import subprocess
 import threading
 import time
@@ -24,7 +25,7 @@ from typing import Any
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record.files import files_in, read_file, write_file
+from replayaudit.record.files import files_in, make_private, read_file, write_file
 from replayaudit.record.spool import find_command
 from replayaudit.torch.history import log_files
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
@@ -62,6 +63,11 @@ def delete_abandoned(log: Path, host: str) -> None:
                 other.rmdir()
 
 
+def _guard(folder: Path) -> None:
+    """Keeps other users out of a host's folder. An earlier release may have let its group write."""
+    make_private(folder.parent, unless=stat.S_IWOTH)
+
+
 class Server:
     """Starts this host's. One that finds another at work ends at once."""
 
@@ -75,7 +81,8 @@ class Server:
         if time.monotonic() < self._next_s or (self._process and self._process.poll() is None):
             return
         self._next_s, quiet = time.monotonic() + TIMEOUT_S, subprocess.DEVNULL
-        self._folder.mkdir(parents=True, exist_ok=True)
+        _guard(self._folder)
+        self._folder.mkdir(exist_ok=True)
         with contextlib.suppress(OSError):  # A replayer may only read there.
             write_file(self._folder / ADDRESS, self._address.encode())
         command = [find_command(), "serve-log", str(self._folder), *self._options]
@@ -272,6 +279,7 @@ class OwnDiskWriter(LogWriter):
 
         They count half, since the copies are among them.
         """
+        _guard(self._log)  # Nothing is written until this has passed.
         found = map(log_files.volumes_in, sorted(self._log.glob("rank-*")))
         earlier = [
             old for files in found if (old := [f for f in files if f.launch != self._launch])
