@@ -152,4 +152,5 @@ func TestTheDashboardRecommendsNothingFromALedgerThatHasLostAHalt(t *testing.T) 
 	c.note("run", "attempts/1.marks-1", nil)
 	p.do(chromedp.Navigate("http://" + c.addresses[0] + "/#run=run"))
 	p.shows("resume", "No checkpoint is recommended", "lacks a halt", "*.marks-*")
+	p.shows("verdict", "there is trouble", "Nothing is offered")
 }

@@ -24,6 +24,8 @@ type Fault struct {
 	Chip, Host string
 	// InReplay says that the chip was checking another's work, and Saved that a checkpoint holds the wrong result.
 	InReplay, Saved bool
+	// Repaired says that the named chip has since been.
+	Repaired bool
 }
 
 func answer(tone api.Answer_Tone, headline, format string, args ...any) *api.Answer {
@@ -52,13 +54,15 @@ func Tell(r *api.RunStatus, fault *Fault) {
 func Update(r *api.RunStatus) {
 	if r.Recoverable = recoverable(r); r.Incident != nil {
 		r.Incident.Now, r.Incident.HowLong = present(r)
-		r.Incident.Over = DoubtAhead(r) == nil && r.FirstBad == nil && r.Halted == "" && !slices.ContainsFunc(r.LookBacks, isAlive)
+		r.Incident.Over = DoubtAhead(r) == nil && r.FirstBad == nil && r.Halted == "" && r.Lacks == "" && !slices.ContainsFunc(r.LookBacks, isAlive)
 	}
 }
 
 func whatHappened(r *api.RunStatus, fault *Fault) *api.Answer {
 	errors := unseenErrors(r)
 	switch d := DoubtAhead(r); {
+	case fault != nil && fault.Repaired:
+		return answer(api.Answer_warn, fmt.Sprint("A fault at step ", fault.At.Step), "Chip %s got a wrong result at %s. It was named, and has been repaired.", fault.Chip, at(fault.At))
 	case fault != nil && fault.Chip != "":
 		return answer(api.Answer_bad, fmt.Sprint("A fault at step ", fault.At.Step), "Chip %s got a wrong result at %s, and is named.", fault.Chip, at(fault.At))
 	case fault != nil:
@@ -141,6 +145,8 @@ func present(r *api.RunStatus) (now, howLong *api.Answer) {
 			progress(left, 0, 0, "That is at the job's own pace. An error in those steps would take another proof.")
 	case r.Halted != "":
 		return answer(api.Answer_bad, "The run is halted", "%s", job), answer(api.Answer_warn, "Until someone acts", "Only a person can lift a halt.")
+	case r.Lacks != "":
+		return answer(api.Answer_bad, "Nothing is offered", "The ledger may lack some of the run's findings. %s", job), waits
 	case r.FirstBad != nil:
 		return answer(api.Answer_bad, "The job must go back", "%s", job), waits
 	case r.Step < s.GetRedoThrough() && d == nil:

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"path"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,9 +70,9 @@ func (c *corroboration) apply(e *pb.Entry) {
 	if f := e.GetFacts(); f != nil && !c.hasFacts {
 		c.beganOnOneHost, c.hasFacts = f.Hosts == 1, true
 	}
-	// Verifiers send no launch. Earlier releases did not record that, but only a proof or an exact job is clean.
-	if saved := e.GetCertificate(); len(saved.GetReportedBy()) > 1 {
-		c.grew = c.grew || saved.GetLaunch() > 0 || saved.Earned == pb.Grade_screened || saved.Earned == pb.Grade_sampled
+	// A proof's copy is, or lies in, a folder with that word. Verifiers send no launch.
+	if saved := e.GetCertificate(); len(saved.GetReportedBy()) > 1 && !c.grew {
+		c.grew = saved.GetLaunch() > 0 || !strings.Contains(path.Base(saved.Path)+path.Base(path.Dir(saved.Path)), "-verified")
 	}
 	switch {
 	case len(e.GetCertificate().GetReportedBy()) > 1:

@@ -13,18 +13,18 @@ func (s *server) addIncident(ctx context.Context, r *run, status *api.RunStatus)
 	status.Supervision = s.folders.supervision(ctx, status.Folder, r.name)
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	incident.Tell(status, r.newestFault(status))
+	incident.Tell(status, r.newestFault(status, &s.machines))
 }
 
 // newestFault must be called with the run's entries locked. It returns nil if the run has had none.
-func (r *run) newestFault(status *api.RunStatus) (fault *incident.Fault) {
+func (r *run) newestFault(status *api.RunStatus, fleet *machines) (fault *incident.Fault) {
 	take := func(other *incident.Fault) {
 		if fault == nil || isAfter(other.At, fault.At) {
 			fault = other
 		}
 	}
-	for _, v := range r.verdicts {
-		take(&incident.Fault{At: &pb.Point{Attempt: v.Attempt, Step: v.Step}, Chip: v.Chip, InReplay: v.Replay})
+	for _, v := range fleet.markRepaired(r.verdicts) {
+		take(&incident.Fault{At: &pb.Point{Attempt: v.Attempt, Step: v.Step}, Chip: v.Chip, InReplay: v.Replay, Repaired: v.Repaired})
 	}
 	for _, c := range status.Unresolved {
 		if c.LoneSuspect != "" {

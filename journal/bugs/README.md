@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A collective that failed, or a group that was destroyed, stopped a healthy job](a-failed-collective-stops-a-healthy-job.md)
 - [A collective that was never awaited stopped a healthy job](a-collective-that-is-never-awaited-stops-a-healthy-job.md)
 - [A command on another machine took a running job's ledger](second-writer-of-an-own-ledger.md)
+- [A compressing hook made a healthy suspect](a-hooks-freed-buffer-makes-a-suspect.md)
 - [A conviction inside a gap of the ancestry tainted nothing](a-conviction-inside-a-gap-taints-nothing.md)
 - [A copy from within an epoch excused a fault that showed on one chip](an-inexact-start-excuses-one-chips-fault.md)
 - [A counter in `extra` passed for a setting, and excused a fault](a-counter-passes-for-a-setting.md)
@@ -216,6 +217,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job on NCCL could not start if its hosts' names led to loopback](gloo-binds-by-the-hosts-name.md)
 - [A job that had ended was shown as silent](last-report-is-lost-after-a-backlog.md)
 - [A job that kept its checkpoints got slower with each one](kept-checkpoints-slow-a-job-down.md)
+- [A job that woke after its successor took the run back](a-woken-job-takes-its-run-back.md)
 - [A job trained on a chip that its reopened case had convicted](job-trains-on-a-chip-that-its-reopened-case-convicts.md)
 - [A job without a credential could never ask the service](job-without-a-credential-cannot-ask.md)
 - [A job's evidence went to the previous job's service](evidence-goes-to-another-jobs-service.md)
@@ -267,9 +269,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
 - [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
 - [A restarted node forgot a long run's resume point](a-restarted-node-forgets-the-resume-point.md)
+- [An export that was moved aside lost its entry to the next](a-renamed-export-loses-its-entry.md)
 - [Every user of a host could read the replay log](every-user-can-read-the-replay-log.md)
 - [One proof ended a one-host run's grades and suspects](a-proof-ends-a-one-host-runs-grades.md)
 - [Restarts hide steps from a look back, and delete the way back](restarts-hide-steps-and-ways-back.md)
+- [The dashboard advised otherwise than `status`](the-dashboard-advises-otherwise-than-status.md)
 - [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
 - [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
@@ -693,6 +697,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Weights that a script loaded after `Audit(...)` lost their run's marks](weights-that-are-loaded-late-lose-their-marks.md)
 - [Weights that a script saved with `torch.save` lost their run's taint](a-bare-export-loses-its-taint.md)
 - [Weights that are loaded late, or by way of another model, lose their origin](late-or-copied-weights-lose-their-origin.md)
+- [Weights that went through a distributed checkpoint escaped their doubt](sharded-weights-escape-their-doubt.md)
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](weights-that-are-set-before-the-loop.md)
 - [What was found just after a move missed the run's heirs](findings-just-after-a-move-miss-its-heirs.md)
 - [Who took part in an attempt was guessed from certificates](who-took-part-was-guessed-from-certificates.md)

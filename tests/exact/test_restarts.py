@@ -1,5 +1,6 @@
 """What an exact job meets when it starts again: dead hosts, restored folders, many attempts."""
 
+import contextlib
 import ctypes
 import itertools
 import json
@@ -19,6 +20,7 @@ from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Grade, Lineage, Point
 from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.world import SupersededError
 from replayaudit.record import marks
 from replayaudit.record.folder import RunFolder, where_saved
 from replayaudit.standin import links
@@ -489,3 +491,20 @@ def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     assert (third.first_attempt, third.chips) == (3, bytes([3] * 16))
     assert told.began_s == second.began_s < third.began_s
     assert (told.first_attempt, told.chips) == (2, second.chips + third.chips)  # for older nodes
+
+
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_a_job_that_wakes_after_its_successor_stops_before_it_reports_or_prunes(tmp_path, goes_on):
+    folder, job = tmp_path / "r", {"workers_per_host": 1, "checkpoint_every": 2}
+
+    def hang(line):
+        if line["kind"] == "checkpoint" and line["step"] == 4 and next(turn) == 0:
+            resume = folder / "attempt-1-step-2" if goes_on else "from-scratch"
+            train({"id": "r", "folder": str(folder), "hosts": 4, "steps": 6, **job, **same},
+                  tmp_path / "others", resume=resume)  # fmt: skip
+
+    turn, same = itertools.count(), {"features": ["momentum"]}
+    with pytest.raises(SupersededError) if goes_on else contextlib.nullcontext():
+        Run(tmp_path, steps=12, watch=hang, **job)
+    assert (folder / "attempt-2-step-6").exists()
+    assert (folder / "attempt-1-step-12").exists() != goes_on

@@ -33,11 +33,19 @@ export function fleet({ machines, matched }) {
   ];
 }
 
-export function machine(host, { machines: [found] }) {
-  if (!found) return [h("h2", "Machine"), h("p.headline", host), h("p", "It has never been named or suspect.")];
+/** A host's history. `record` is what `check` goes by, for a name that may be a chip's or spelt otherwise. */
+export function machine(name, { machines: [found] }, record) {
+  if (!found) {
+    const hosts = [...new Set(record.verdicts.map((v) => v.host))];
+    return [h("h2", "Machine"), h("p.headline", name),
+      record.named ? h("p.bad", "✖ It is named.") : record.lone_suspect ? h("p.warn", "⚠ It is a lone suspect.")
+        : record.undecided ? h("p.warn", `⚠ Cannot tell: ${record.reason}.`)
+          : h("p", hosts.length ? "It was named, and has since been repaired." : "It has never been named or suspect."),
+      hosts.map((host) => h("p", "See its host, ", hostLink(host), "."))];
+  }
   return [
-    h("h2", "Machine"), h("p.headline", `${host} `, state(found)), h("p.quiet", `Since ${date(found.since)}.`), history(found),
-    (found.state === "named" || found.lone_suspect) && command(`replayaudit repair ${quote(host)} --note 'what was done'${serviceFlag()}`),
+    h("h2", "Machine"), h("p.headline", `${found.host} `, state(found)), h("p.quiet", `Since ${date(found.since)}.`), history(found),
+    (found.state === "named" || found.lone_suspect) && command(`replayaudit repair ${quote(found.host)} --note 'what was done'${serviceFlag()}`),
   ];
 }
 

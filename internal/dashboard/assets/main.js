@@ -74,7 +74,8 @@ async function drawFleet() {
   let answer = {}, content;
   try {
     answer = await (id ? call("Verdict", { id }) : call("Machines", { host: host ?? "" }));
-    content = id ? oneVerdict(answer) : host ? machine(host, answer) : fleet(answer);
+    const record = !id && host && !answer.machines.length && await call("Machine", { machine: host });
+    content = id ? oneVerdict(answer) : host ? machine(host, answer, record) : fleet(answer);
   } catch (error) {
     if (error.code !== "not_found") throw error;
     content = h("p", `No verdict has the id ${id}.`);

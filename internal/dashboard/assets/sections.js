@@ -39,6 +39,7 @@ const warnings = (run) => [
   run.recoverable?.tone === "bad" && `Not recoverable: ${run.recoverable.text}.`,
   doubtAhead(run)?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: ${run.doubtful.newest.doubt}.`,
   run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
+  run.lacks && `Nothing is offered: ${run.lacks}`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
   run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,
@@ -74,17 +75,18 @@ export function verdict(run, verdicts) {
   return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
 }
 
-/** No proof ends the doubt of a halt or an origin, whatever the grade. */
-const noProof = (d) => d.beyond_proof ? "No proof ends that doubt." : !d.verify_command && d.no_proof;
+/** One of the ways on, as the service words them for `status` too. It may end in a command. */
+function wayOn(line) {
+  const [, text, words] = line.trim().match(/^(.*?)(?:(?<=:) (replayaudit .*))?$/s);
+  return [h("p", text), words && command(words)];
+}
 
-/** The checkpoints in doubt, and the command that proves them. */
-export const doubtful = (d) => d && [
+/** The checkpoints in doubt, and what to do about them. */
+export const doubtful = (d) => d && !d.left_behind && [
   h("p.warn", `⚠ ${count(d.checkpoints, d.newest.grade === "clean" ? "checkpoint" : "unproved checkpoint")} doubtful, `,
     `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
-    d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
-    noProof(d) || `${d.no_proof ?? ""} A PyTorch job can prove its steps on other machines:`),
-  noProof(d) ? null : command(d.verify_command),
-  h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
+    d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}.`),
+  d.ways_on.split("\n    ").map(wayOn),
 ];
 
 const unseen = (c) => c.unseen && h("p.warn", "⚠ The run's folder is missing on the service's node, or it cannot see it, so the files were not checked here.");
@@ -124,7 +126,7 @@ export function resume(run) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved || run.lacks ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
       run.lacks ? h("p.warn", `⚠ Nothing is offered: ${run.lacks}`) : null,
-      lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(doubtAhead(run))];
+      lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(run.doubtful)];
   }
   return [
     h("h2", "Resume point"),
@@ -135,7 +137,7 @@ export function resume(run) {
     command(`replayaudit resume ${runWord(run)}`),
     lost,
     unproved(run),
-    doubtful(doubtAhead(run)),
+    doubtful(run.doubtful),
   ];
 }
 

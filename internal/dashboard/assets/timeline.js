@@ -16,7 +16,8 @@ function ticks(from, to) {
 }
 
 export function timeline(run, checkpoints, verdicts) {
-  const all = [run, ...checkpoints, ...verdicts.slice(0, MAX_FLAGS), run.resume, run.first_bad].filter(Boolean);
+  const errors = run.look_backs.flatMap((l) => l.differed ?? []).slice(0, MAX_FLAGS);
+  const all = [run, ...errors, ...checkpoints, ...verdicts.slice(0, MAX_FLAGS), run.resume, run.first_bad].filter(Boolean);
   const attempts = [...new Set(all.map((p) => p.attempt))].sort((a, b) => a - b).slice(-MAX_ROWS);
   const shown = (point) => point && attempts.includes(point.attempt);
   const steps = all.filter(shown).map((p) => p.step), last = Math.max(...steps, 1);
@@ -62,12 +63,13 @@ export function timeline(run, checkpoints, verdicts) {
     svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}`, role: "img", "aria-label": `Checkpoints and restarts up to ${at(run)}` },
       ticks(first, last).map((step) => [svg("path", { class: "grid", d: `M${x(step)} 4V${bottom}` }), text(x(step), bottom + 14, "quiet", number(step))]),
       rows, marks, times, flags,
+      errors.filter(shown).map((p) => text(x(p.step), y(p.attempt) - 9, "bad", "▽", `Replays found an error at ${at(p)}`)),
       shown(bad) && svg("text", { x: x(bad.step) - 1, y: y(bad.attempt) + 39, class: "bad" }, "▏first bad step"),
       shown(resume) && [
         svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),
         svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 39, class: "link", "text-anchor": "end" }, "resume here"),
       ]),
-    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart"),
+    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.bad", "▽ error found by replays"), h("span.quiet", "┆ restart"),
       h("span.quiet", "small: deleted or not usable")),
   ];
 }

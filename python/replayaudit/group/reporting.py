@@ -26,6 +26,7 @@ _DIGEST_BYTES = 16
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
     """Checks with a tally that all ranks agree on what was saved, and reports it."""
+    world.stop_if_superseded()
     own_path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
     failed = not all(file.matches for file in saved.files)
     if world.rank == 0 and failed and saved.path == str(own_path):

@@ -128,6 +128,14 @@ class Attempts:
         first = min(attempts_of(resumed)) or attempt
         write_file(self._launches / "newest", b"%d %d" % (attempt, first))
 
+    def has_successor(self, first_attempt: int, lineage: Lineage) -> bool:
+        """Whether a later launch than that one has gone on with the same training."""
+        try:
+            attempt, first = map(int, read_file(self._launches / "newest").split())
+        except (OSError, ValueError):  # A job may outlast its storage.
+            return False
+        return 0 < first_attempt < attempt and first == min(attempts_of(lineage))
+
     def note_shared_service(
         self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False, history: str = ""
     ) -> None:

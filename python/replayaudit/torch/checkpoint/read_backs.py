@@ -95,6 +95,7 @@ class ReadBacks:
     def _read_back(self, pending: Pending, world: World) -> list[int] | None:
         """Does all that a restart needs. Returns None if the save is right, or else suspects."""
         world, lineage = replace(world, lineage=pending.lineage), pending.lineage
+        world.stop_if_superseded()
         if lineage.grade == Grade.tainted:
             outage.forget(world)
         if not foreign.certify(world, pending, self._framework.read, self._device):
