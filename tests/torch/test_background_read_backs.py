@@ -121,7 +121,7 @@ def kill_in_place(owner, name, call):
 def test_a_kill_as_an_asynchronous_save_is_read_back_in_place_costs_only_that_save(
     tmp_path, service, where, first
 ):
-    script = edited(SCRIPT, tmp_path, {"0, None, True, True": "0, None, False, True"})
+    script = edited(SCRIPT, tmp_path, {"0, None, True": "0, None, False"})
     job = Job(tmp_path, service, script, partial(kill_in_place, *where), ranks=1)
     with pytest.raises(EOFError):
         job.train(tmp_path / "out", 7)
