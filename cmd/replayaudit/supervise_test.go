@@ -176,7 +176,7 @@ func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.
 	paths := c.screenBetweenSamples()
 	fixture.Must(t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, "withdrawn", "1-25-1"), 0o777))
 	expect(t, "resume run --accept screened"+c.service, 0, paths[20]+"\n")
-	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
+	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", exitFinding, paths[20]+"\n", "step 50 is in doubt")
 }
 
 func TestASupervisorCallsNoJobThatItKnowsNothingOfASuccess(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/lookback"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -179,13 +180,33 @@ func recoverable(r *api.RunStatus) *api.Answer {
 	if whyNot == "" && r.Log != nil && !r.Log.On {
 		whyNot = "the log is off: " + r.Log.Reason
 	}
-	switch isTooLong := uint64(r.Step) > uint64(r.Resume.GetStep())+uint64(s.MostRedone); {
+	// Steps that are proved need no replay. Of the rest, a look back needs those before the naming, and as many before an error.
+	proved, logged := r.Resume.GetStep(), uint32(math.MaxUint32)
+	if from := r.Log.GetKeptFromStep(); from > proved+1 {
+		logged = max(r.Step+1, from) - from
+	}
+	if whyNot == "" && logged < judge.ExcusingSteps {
+		whyNot = fmt.Sprintf("the log has only the last %d steps, and a look back needs %d; raise REPLAYAUDIT_REPLAY_LOG_SPACE", logged, judge.ExcusingSteps)
+	}
+	const matched, hadGaps = "a spare has replayed %s from the log, bit for bit", "the log had gaps up to about step %d, and a naming would send the job back to before them"
+	gap := r.Log.GetLastGapStep()
+	switch isTooLong := uint64(r.Step) > uint64(proved)+uint64(s.MostRedone); {
 	case s.Spares == 0 && !s.GoesOnWithoutSpares:
 		return answer(api.Answer_warn, NotRecoverable, "no spare is left, so the job would stop after another naming")
 	case r.Grade == pb.Grade_clean || s.Verifies:
 		return answer(api.Answer_good, "recoverable", "its checkpoints are proved, so the job would go on from the newest")
+	case whyNot == "" && gap > proved && gap+judge.ExcusingSteps > r.Step && isTooLong:
+		return answer(api.Answer_warn, "not known to be recoverable", hadGaps, gap)
+	case whyNot == "" && gap > proved && !isTooLong:
+		return answer(api.Answer_warn, "recoverable only by repeating its steps", hadGaps, gap)
+	case whyNot == "" && logged < 2*judge.ExcusingSteps:
+		return answer(api.Answer_warn, "not known to be recoverable", "the log has the last %d steps, so an error over %d steps old could not be undone; raise REPLAYAUDIT_REPLAY_LOG_SPACE",
+			logged, logged-judge.ExcusingSteps)
+	case whyNot == "" && s.Replayed != nil && r.Log != nil && r.Log.ReachSteps != nil && *r.Log.ReachSteps < 2*judge.ExcusingSteps:
+		return answer(api.Answer_warn, "recoverable", matched+". That will not last: the log has room for %d steps, and a long run needs %d; raise REPLAYAUDIT_REPLAY_LOG_SPACE",
+			at(s.Replayed), *r.Log.ReachSteps, 2*judge.ExcusingSteps)
 	case whyNot == "" && s.Replayed != nil:
-		return answer(api.Answer_good, "recoverable", "a spare has replayed %s from the log, bit for bit", at(s.Replayed))
+		return answer(api.Answer_good, "recoverable", matched, at(s.Replayed))
 	case isTooLong && whyNot != "":
 		return answer(api.Answer_bad, NotRecoverable, "a naming could put more than %d steps in doubt, and no replay would clear them: %s", s.MostRedone, whyNot)
 	case whyNot != "":

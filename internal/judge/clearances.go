@@ -28,7 +28,9 @@ const (
 type clearance struct {
 	id string
 	// began is the time of its first record, which came before its replays.
-	began     time.Time
+	began time.Time
+	// at is where the job was at its last record.
+	at        point
 	replayers []chipKey
 	matched   spans // in order, and apart
 	excused   point
@@ -38,7 +40,7 @@ type clearance struct {
 
 // ValidateLookBack refuses a record that is malformed.
 func ValidateLookBack(l *pb.LookBack) error {
-	if max(len(l.GradientsMatched), len(l.Differed), len(l.Replayers)) > MaxListedInLookBack || len(l.Problem) > maxTextBytes {
+	if max(len(l.GradientsMatched), len(l.Differed), len(l.Replayers), len(l.Leads)) > MaxListedInLookBack || len(l.Problem) > maxTextBytes {
 		return fmt.Errorf("a look back may list at most %d stretches, as many differences and replayers, and a problem of %d bytes", MaxListedInLookBack, maxTextBytes)
 	}
 	if err := cmp.Or(validateChip(l.Chip), checkLength("a look back's id", l.Id)); err != nil {
@@ -60,6 +62,10 @@ func ValidateLookBack(l *pb.LookBack) error {
 		return errors.New("a stretch needs an attempt, and at least one step")
 	case slices.ContainsFunc(l.Differed, func(p *pb.Point) bool { return p.Attempt == 0 || p.Step == 0 }):
 		return errors.New("a difference needs an attempt and a step")
+	case slices.ContainsFunc(l.Leads, func(lead *pb.Lead) bool {
+		return lead.At.GetAttempt() == 0 || lead.At.Step == 0 || checkLength("a host", lead.FoundOn) != nil
+	}):
+		return errors.New("a lead needs an attempt and a step, and at most a host's name")
 	case len(l.GradientsMatched) > 0 && len(hosts) < 1 || len(l.Differed) > 0 && len(hosts) < 2:
 		return errors.New("a match takes one other host than the chip's, and a difference takes two")
 	}
@@ -69,7 +75,7 @@ func ValidateLookBack(l *pb.LookBack) error {
 // CheckLookBack says why a valid record must not follow the entries so far, or returns nil.
 func (j *Judge) CheckLookBack(l *pb.LookBack) error {
 	lb, id := &j.doubts.lookBacks, IDOf(l.Chip.Host, l.Chip.Serial)
-	if lb.size()+1+len(l.GradientsMatched)+len(l.Differed)+len(l.Replayers) > maxKeptOfLookBacks {
+	if lb.size()+1+len(l.GradientsMatched)+len(l.Differed)+len(l.Replayers)+len(l.Leads) > maxKeptOfLookBacks {
 		return errors.New("the run has too many records of look backs; prove its steps with 'replayaudit verify'")
 	}
 	c := clearance{began: endOfTime}
@@ -77,7 +83,7 @@ func (j *Judge) CheckLookBack(l *pb.LookBack) error {
 		c = *known
 	}
 	c.replayers, c.matched = slices.Clone(c.replayers), slices.Clone(c.matched)
-	if c.take(l); j.accusedReplayer(&c) != "" {
+	if c.take(l, j.position.point()); j.accusedReplayer(&c) != "" {
 		return fmt.Errorf("its replayer %s is named or suspected; look back again without that host", j.accusedReplayer(&c))
 	}
 	if l.ExcusedThrough == nil {
@@ -111,7 +117,8 @@ func (j *Judge) CheckLookBack(l *pb.LookBack) error {
 }
 
 // take adds a record.
-func (c *clearance) take(l *pb.LookBack) {
+func (c *clearance) take(l *pb.LookBack, position point) {
+	c.at = position
 	for _, by := range l.Replayers {
 		if key := keyOfChip(by); !slices.Contains(c.replayers, key) {
 			c.replayers = append(c.replayers, key)
@@ -123,23 +130,34 @@ func (c *clearance) take(l *pb.LookBack) {
 	c.matched, c.excused = c.matched.joined(), later(c.excused, pointOf(l.ExcusedThrough))
 }
 
-// accusedReplayer returns the name of a replayer that may have been faulty during a look back, or "".
+// accusedReplayer returns the name of a replayer that may have been faulty during a look back, or "". Like a chip's
+// training, its replays are excused if they came over ExcusingSteps before its earliest known error. No log would allow
+// them to be done again by then.
 func (j *Judge) accusedReplayer(c *clearance) string {
 	hosts, serials := map[string]bool{}, map[string]bool{}
+	counts := func(p point) bool {
+		return p.attempt < c.at.attempt || uint64(p.step) <= uint64(c.at.step)+ExcusingSteps
+	}
 	for _, v := range j.verdicts { // A chip that this run has named is never its witness again.
-		hosts[v.Host], serials[v.Serial] = true, true
+		now := counts(point{v.Attempt, v.Step})
+		if at := j.doubts.lookBacks.byChip[IDOf(v.Host, v.Serial)]; at != nil {
+			now = now || slices.ContainsFunc(at.errors, counts)
+		}
+		hosts[v.Host], serials[v.Serial] = hosts[v.Host] || now, serials[v.Serial] || now
 	}
 	for _, s := range j.Suspicions() {
 		if inTraining(s.Work.Kind) && !j.suspicions.isRepairedBefore(s, c.began) {
-			hosts[s.Host] = true
+			hosts[s.Host] = hosts[s.Host] || counts(pointOf(s.Work))
 			for _, chip := range s.Suspects {
-				serials[chip.Serial] = true
+				serials[chip.Serial] = serials[chip.Serial] || counts(pointOf(s.Work))
 			}
 		}
 	}
 	for _, by := range c.replayers {
 		id := IDOf(by.host, by.serial)
-		if hosts[by.host] || serials[by.serial] || j.launches.faultyAt(id, c.began) != "" || j.launches.suspectAt(id, c.began) != "" {
+		// The fleet's record has this run's verdicts too, without their steps.
+		isNamedHere := slices.ContainsFunc(j.verdicts, func(v *pb.Verdict) bool { return v.Host == by.host || v.Serial == by.serial })
+		if hosts[by.host] || serials[by.serial] || !isNamedHere && j.launches.faultyAt(id, c.began) != "" || j.launches.suspectAt(id, c.began) != "" {
 			return by.name
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -78,5 +79,62 @@ func TestEachErrorThatALookBackCanFindHasACloseWayBack(t *testing.T) {
 			t.Fatalf("it keeps %v, after %v", kept, before)
 		}
 		before = kept
+	}
+}
+
+func TestAReplayerThatErrsMuchLaterVoidsNoClearance(t *testing.T) {
+	for step, stands := range map[uint32]bool{10 + ExcusingSteps: false, 11 + ExcusingSteps: true} {
+		s := newSession(t)
+		s.judge.Apply(certificateAt(pb.Grade_screened, 1, 10))
+		s.judge.Apply(verdictAgainst(chipNamed("h1w0"), 11))
+		s.judge.Apply(matchOf("h1w0", 1, 10))
+		s.judge.Heed(func(id ChipID, _ time.Time) string {
+			return map[uint64]string{hashOf(replayer.Host): replayer.Name}[id.Host]
+		})
+		s.judge.Apply(verdictAgainst(replayer, step))
+		if got := s.judge.LookBacks()[0]; (got.GradientsMatched != nil) != stands {
+			t.Errorf("after a naming at step %d: %v", step, got)
+		}
+		if s.judge.Apply(certificateAt(pb.Grade_screened, 1, 2*step)); s.judge.CheckLookBack(matchOf("h1w0", 1, 10).GetLookBack()) == nil {
+			t.Error("a named chip may replay again")
+		}
+	}
+}
+
+func TestALeadIsOpenUntilItIsAnsweredOrTheJobHasGoneBackBeforeIt(t *testing.T) {
+	erred, elsewhere := matchOf("h1w0", 1, 1), matchOf("h1w0", 1, 6)
+	erred.GetLookBack().Differed = []*pb.Point{{Attempt: 1, Step: 7}}
+	for name, each := range map[string]struct {
+		then *pb.Entry
+		open int
+	}{
+		"other steps match": {elsewhere, 1}, "it matches": {matchOf("h1w0", 1, 7), 0}, "it differs": {erred, 0},
+		"a proof": {certificateAt(pb.Grade_clean, 1, 10), 0}, "another beginning": {certificateAt(pb.Grade_screened, 2, 10), 0},
+	} {
+		s, lead := newSession(t), &pb.LookBack{Id: "lead", Chip: chipNamed("h1w0"), Leads: []*pb.Lead{{At: &pb.Point{Attempt: 1, Step: 7}}}}
+		s.judge.Apply(certificateAt(pb.Grade_screened, 1, 10))
+		s.judge.Apply(&pb.Entry{Body: &pb.Entry_LookBack{LookBack: lead}})
+		if s.judge.Apply(each.then); len(s.judge.LookBacks()[0].Leads) != each.open {
+			t.Errorf("%s: %v", name, s.judge.LookBacks())
+		}
+	}
+}
+
+func TestTheLedgerRemembersWhatALogHasLostInEarlierStarts(t *testing.T) {
+	s := newSession(t)
+	for i, each := range []struct {
+		log           *pb.LogState
+		keptFrom, gap uint32
+	}{
+		{&pb.LogState{On: true, KeptFromStep: 5001}, 0, 0}, // The run began from another's checkpoint.
+		{&pb.LogState{On: true, KeptFromStep: 5001, Reason: "it has gaps"}, 0, 5020},
+		{&pb.LogState{On: true, KeptFromStep: 5001}, 0, 5030},
+		{&pb.LogState{On: true, KeptFromStep: 5025}, 5025, 5030},
+	} {
+		e := certificateAt(pb.Grade_screened, 1, 5010+10*uint32(i))
+		e.Log = each.log
+		if s.judge.Apply(e); s.judge.LogSoFar().KeptFromStep != each.keptFrom || s.judge.LogSoFar().LastGapStep != each.gap {
+			t.Errorf("after %v: %v", each.log, s.judge.LogSoFar())
+		}
 	}
 }

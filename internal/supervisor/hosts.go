@@ -131,6 +131,7 @@ func (c Config) awaitHosts(ctx context.Context, former []string) (good, recalled
 		case problem == nil:
 			problem = fmt.Errorf("only %d of %d are listed and fit", len(good), c.Need)
 		}
+		c.inquiry.stopSpares() // They may have the hosts that it lacks.
 		if c.Log.Warn("waiting for hosts", "reason", problem); !sleep(ctx, min(pause, left)) {
 			return nil, nil, errors.New("interrupted")
 		}

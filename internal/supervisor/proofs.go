@@ -43,6 +43,7 @@ func (c Config) prove(ctx context.Context, hosts []string) (tried bool) {
 		if target == nil {
 			break
 		}
+		c.inquiry.stopSpares()
 		tries[target.Path]++
 		c.Log.Warn("there is no checkpoint to go on from, so other hosts repeat the steps to one", "path", target.Path)
 		pace := c.secondsPerStep(ctx, run)

@@ -34,7 +34,7 @@ func (c Config) planAWayOn(ctx context.Context, last start) (start, error) {
 		return next, err
 	case c.isTooFar(now, next.step) && (err != nil || !sameFolder(c.Begin, next.resume)):
 		return next, errors.Join(err, fmt.Errorf("to repeat the steps in doubt the job would go back from step %d to step %d, and --redo-at-most is %d; raise that to allow it",
-			now.doubt.Newest.Step, next.step, c.MostRedone))
+			now.doubt.Newest.Step, next.step, c.mostRedone(now, next.step)))
 	case err != nil && c.mayBeginAgain(now, next):
 		c.Log.Warn("beginning again at step 0, since no checkpoint can be cleared of its doubt", "steps_to_redo", now.doubt.Newest.Step)
 		next.fromScratch, next.accept, next.discardedThrough = true, c.Accept, max(now.run.Attempt, identity.Look(c.folderOf(now.run)).Attempt)
@@ -49,7 +49,16 @@ func (c Config) planAWayOn(ctx context.Context, last start) (start, error) {
 
 // isTooFar reports whether only a person may take a job in doubt back to a step.
 func (c Config) isTooFar(now standing, step uint32) bool {
-	return c.Verify == nil && uint64(now.doubt.Newest.Step) > uint64(step)+uint64(c.MostRedone)
+	return c.Verify == nil && uint64(now.doubt.Newest.Step) > uint64(step)+uint64(c.mostRedone(now, step))
+}
+
+// mostRedone is how far a job in doubt may go back, if that is to a step. The error that a look back finds may be old
+// already, and the job has trained on during the search.
+func (c Config) mostRedone(now standing, step uint32) uint32 {
+	if step > 0 && slices.ContainsFunc(now.run.LookBacks, func(l *pb.LookBack) bool { return l.StepsDone > 0 }) {
+		return max(c.MostRedone, c.MostUndone)
+	}
+	return c.MostRedone
 }
 
 // hasWayBack reports whether a job in doubt could repeat its steps with no person's word.

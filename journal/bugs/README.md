@@ -2,6 +2,8 @@
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../../README.md#known-issues) lists those that are open.
 
+- [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
+- [A restarted supervisor forgets a difference](restarted-supervisor-forgets-a-difference.md)
 - [`agent --shared` set a dead host's evidence aside](shared-agent-sets-a-dead-hosts-evidence-aside.md)
 - [`agent --shared` with the wrong credential threw a second spool out](wrong-credential-discards-a-second-spool.md)
 - [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
@@ -23,6 +25,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
 - [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
+- [Restarts put off the look back, and end its replayers](restarts-put-off-the-look-back.md)
 - [`resume --accept screened` passed over a proved copy of the same step](a-proved-copy-is-passed-over.md)
 - [`resume` gave step 0 for a job with convolutions](resume-gives-step-0-for-a-convolutional-job.md)
 - [`resume` gave step 0 in place of a lone checkpoint that the service lacked](step-0-in-place-of-a-lone-checkpoint.md)
@@ -51,8 +54,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` kept a chip that another run had named](supervise-keeps-a-chip-that-another-run-named.md)
 - [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
 - [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
+- [`supervise` kills a slow rescue](supervise-kills-a-slow-rescue.md)
 - [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
 - [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
+- [`supervise` passes a job that was sent back and did nothing](supervise-passes-a-job-that-was-sent-back-and-did-nothing.md)
 - [`supervise` restarted a broken job for ever](supervise-restarts-a-broken-job-for-ever.md)
 - [`supervise` retried a chip that only the run's folder convicts](supervise-retries-a-chip-that-only-the-folder-convicts.md)
 - [`supervise` started over among checkpoints](supervise-starts-over-and-destroys-checkpoints.md)
@@ -63,6 +68,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`supervise` went blind once its credential had expired](supervise-is-blind-once-its-key-expires.md)
 - [`test-host` passed a host that got updates wrong](test-host-passes-a-host-that-erred-in-updates.md)
+- [The limits of recovery do not fit together](the-limits-of-recovery-do-not-fit-together.md)
+- [Three ordinary crashes end `supervise`](ordinary-crashes-end-supervise.md)
 - [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
 - [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)
 - [`verify --follow` deleted the clean copies of earlier training](follow-deletes-earlier-training.md)

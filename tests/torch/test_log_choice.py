@@ -66,9 +66,22 @@ def test_a_restart_keeps_the_log_on_and_status_and_doctor_give_its_size(tmp_path
     assert (ending.error, list(ending.states)) == ("", [5, 6, 7, 8])
     assert len(list(ending.folder.glob("replay-log/*/2-*"))) == 3
     size = state_of(ending, 2)["size"]
-    assert "a step" in size and "reaches back 25,000 steps" in size
+    assert "a step" in size and "reaches back 45,000 steps" in size
     assert size in ending._command("status")
     assert size in doctors_word(ending)
+
+
+def job_with_a_short_log(me, kept):
+    with patch.multiple(log_writer, KEPT_STEPS=kept, VOLUME_STEPS=32):
+        job_that_allows(me, 1e9, 100)
+
+
+@pytest.mark.parametrize(("kept", "is_whole"), [(20, False), (100, True)])
+def test_the_service_learns_whether_the_log_has_lost_its_first_steps(tmp_path, kept, is_whole):
+    ending = run(tmp_path, job_with_a_short_log, kept)
+    (status,) = json.loads(ending._command("status", "--json"))["runs"]
+    assert bool(status["log"].get("kept_from_step")) != is_whole
+    assert status["log"]["reach_steps"] == 45_000
 
 
 def doctors_word(ending):

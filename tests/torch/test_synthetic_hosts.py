@@ -7,7 +7,7 @@ from tests.exact.test_synthetic_hosts import expected
 from tests.support.service import spooled
 from tests.torch.llama_jobs import Job, chip, fault
 
-BY_THE_LOGS_THREAD = {"log.oldest_step", "log.reason"}
+BY_THE_LOGS_THREAD = {"log.oldest_step", "log.kept_from_step", "log.reason"}
 
 
 def paths(message, prefix=""):

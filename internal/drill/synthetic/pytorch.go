@@ -22,7 +22,7 @@ var unseen = []string{
 	"errors in what the script computes outside the gradient and the update",
 }
 
-var logState = &pb.LogState{On: true, OldestStep: 1, Size: "by its sizes it takes 97 kB a step, or up to 49 MB/s, and reaches back 25,000 steps in 2.4 GB"}
+var logState = &pb.LogState{On: true, OldestStep: 1, ReachSteps: new(uint32(45_000)), Size: "by its sizes it takes 97 kB a step, or up to 49 MB/s, and reaches back 45,000 steps in 4.4 GB"}
 
 func (j *Job) isPyTorch() bool { return j.Workload == "llama" }
 

@@ -34,7 +34,7 @@ _SHARED_PASS = 0.3
 _PACKS_TO = {2: 3 / 16, 4: 19 / 32}
 _TURN_ON = "REPLAYAUDIT_REPLAY_LOG=1 turns it on"
 #: A look back replays up to so many steps before a chip's first known error.
-_WANTED_STEPS = 20_000
+_WANTED_STEPS = 40_000
 _MORE_SPACE = f"; a look back may need {_WANTED_STEPS:,}, so raise REPLAYAUDIT_REPLAY_LOG_SPACE"
 
 
@@ -120,12 +120,14 @@ class Forecast(NamedTuple):
             return f"by this job's sizes it would take over {MAX_BUSY:.0%} of a core; {_TURN_ON}"
         return ""
 
+    def reach_steps(self, room_bytes: float) -> int:
+        steps = max(0, min(KEPT_STEPS, int(room_bytes / max(1, self.step_bytes))))
+        rounding: int = 10 ** max(0, len(str(steps)) - 2)  # Free space changes all the time.
+        return steps - steps % rounding
+
     def describe(self, room_bytes: float | None = None) -> str:
         """`room_bytes` is the space that all ranks' logs may take, if that is known."""
-        steps = KEPT_STEPS
-        if room_bytes is not None:
-            steps = max(0, min(steps, int(room_bytes / max(1, self.step_bytes))))
-            steps -= steps % 10 ** max(0, len(str(steps)) - 2)  # Free space changes all the time.
+        steps = KEPT_STEPS if room_bytes is None else self.reach_steps(room_bytes)
         return (
             f"by its sizes it takes {_amount(self.step_bytes)} a step, or up to "
             f"{_amount(self.bytes_per_s)}/s, and reaches back {steps:,} steps in "

@@ -32,7 +32,9 @@ from replayaudit.torch.history.log_files import (
     checksum,
 )
 
-KEPT_STEPS = 25_000
+#: An error may be 20,000 steps old when its chip is named, and as many before it must match.
+#: `LoggedSteps` in internal/judge is the same.
+KEPT_STEPS = 45_000
 #: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
 VOLUME_STEPS, VOLUME_SHARE = 64 * STRETCH_STEPS, 1 / 8
 #: What may wait to be written: three steps, or more if they fit in this.
@@ -114,6 +116,8 @@ class LogWriter:
         self.gap = ""
         #: The oldest step that is left.
         self.oldest_step = 0
+        #: Whether this launch has deleted any of the log.
+        self.has_pruned = False
         #: The last that was handed in, and how often something that was has been left out.
         self.newest_step = self.losses = 0
         #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
@@ -339,7 +343,7 @@ class LogWriter:
         for each in (each for each in ends if each not in kept):
             if used_bytes > room_bytes or ends[each] <= step - KEPT_STEPS:
                 each.path.unlink(missing_ok=True)
-                used_bytes -= sizes.pop(each)
+                used_bytes, self.has_pruned = used_bytes - sizes.pop(each), True
         if used_bytes > room_bytes or (self._file and newest not in sizes):
             raise OSError(f"{self._log} has too little free space")
         return sizes

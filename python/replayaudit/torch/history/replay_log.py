@@ -437,10 +437,14 @@ class ReplayLog:
     def _agree_on_reach(self, writer: LogWriter) -> None:
         """A step can be replayed only if all ranks have it, so each gives the worst one's reach."""
         channel = self._world.side_channel
-        mine = json.dumps([writer.room_bytes(), -writer.oldest_step]).encode()
-        room_bytes, oldest_step = json.loads(channel.all_reduce(mine, _least_of_each))
-        self._where.state.size = self._forecast.describe(room_bytes * channel.size)
-        self._where.state.oldest_step = -oldest_step
+        oldest = writer.oldest_step
+        mine = json.dumps([writer.room_bytes(), -oldest, -oldest * writer.has_pruned, oldest])
+        least = json.loads(channel.all_reduce(mine.encode(), _least_of_each))
+        state, room_bytes = self._where.state, least[0] * channel.size
+        state.size = self._forecast.describe(room_bytes)
+        state.reach_steps = self._forecast.reach_steps(room_bytes)
+        # A rank or a host that is new has no older files, but it has lost none either.
+        state.oldest_step, state.kept_from_step = -least[1], max(-least[2], least[3])
 
     def _in_doubt(self) -> list[Stretch]:
         """The steps that are still to be replayed, by the service. The writer's thread calls it."""
