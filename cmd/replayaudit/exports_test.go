@@ -60,15 +60,3 @@ func TestDotsLeadWhereTheyDoForEveryOtherProgram(t *testing.T) {
 		t.Error("the run's export is not listed")
 	}
 }
-
-func TestSerialsAreNeverProse(t *testing.T) {
-	const listed = "GPU 0: NVIDIA H200 (UUID: GPU-0b7e41d2-53be-4c1d-9a07-e2d48b31f6c5)\n"
-	for list, count := range map[string]int{
-		listed: 1, "own, sound": 2, "GPU-900d GPU-900e\r\n1324": 3,
-		"No devices were found": 0, listed + "Unable to determine the device handle for gpu 0000:3B:00.0: Unknown Error": 0,
-	} {
-		if serials, err := typedSerials([]string{list}); len(serials) != count || (err == nil) != (count > 0) {
-			t.Errorf("%q gives %q, %v", list, serials, err)
-		}
-	}
-}

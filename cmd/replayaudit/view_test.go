@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -85,5 +87,25 @@ func TestAVerifierWithoutRootWritesBeneathAnotherGroupsFolder(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(folder, "new")); err == nil {
 			t.Errorf("it has written in the real %s", folder)
 		}
+	}
+}
+
+// Linux refuses a third overlay on two others, as it does a first on Lustre.
+func TestStorageThatTakesNoOverlayIsKeptFromAVerifierToo(t *testing.T) {
+	t.Parallel()
+	const stack = `set -e; mount -t tmpfs none "$1"; cd "$1"; mkdir 0 1 2 u1 u2 w1 w2
+		mount -t overlay -o lowerdir=0,upperdir=u1,workdir=w1,userxattr none 1
+		mount -t overlay -o lowerdir=1,upperdir=u2,workdir=w2,userxattr none 2
+		mkdir -p 2/work/out/run/saved 2/work/out/run/proof; cd 2/work
+		echo old | tee log >out/run/saved/shard; head -c 2000000 /dev/zero >out/large; ln -s run out/link
+		all() { find . -not -path '*/proof/*' -printf '%p %s\n' | sort; }; before=$(all)
+		"$0" private-view --run out/run --output out --proof out/run/proof -- sh -ec "$2"
+		test "$(all)" = "$before"; cat out/run/proof/proved`
+	const script = `echo new >>log; mkdir out/logs; echo new >out/logs/a; seen=$(cat log out/link/saved/shard)
+		echo new >out/large || echo new >out/run/saved/shard || rm -r out || echo "$seen" >out/run/proof/proved`
+	job := exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c", stack, os.Args[0], t.TempDir(), script)
+	job.Env = append(command().Env, "REPLAYAUDIT_SPOOL="+t.TempDir())
+	if said, err := job.CombinedOutput(); err != nil || !strings.HasSuffix(string(said), "old\nnew\nold\n") {
+		t.Errorf("%v: %s", err, said)
 	}
 }

@@ -2,11 +2,13 @@
 //
 // A training script saves, prunes and logs wherever it likes. So in the view, which is a mount namespace, every
 // file system is read-only. The usual places to write get an overlay, whose changes are kept in memory and then
-// lost. Only the proof's own folder and the spools are real. It guards against accidents, not against an attacker.
+// lost; see cover.go for storage that takes none. Only the proof's own folder and the spools are real.
+// It guards against accidents, not against an attacker.
 package view
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -57,7 +59,7 @@ func Exec(p Places, command []string) error {
 	}
 	runtime.LockOSThread() // The namespace is this thread's alone, and the command inherits it.
 	if err := enter(p, command); err != nil {
-		return fmt.Errorf("to protect the run's files, a verifier needs Linux 5.12, and leave to make a mount namespace with overlays: %w", err)
+		return fmt.Errorf("to protect the run's files, a verifier needs Linux 5.12, and leave to make a mount namespace: %w", err)
 	}
 	program, err := exec.LookPath(command[0])
 	if err != nil {
@@ -98,9 +100,17 @@ func enter(p Places, command []string) error {
 			_ = unix.MountSetattr(unix.AT_FDCWD, filepath.Join(devices, "shm"), 0, writable)
 		}
 	}
-	foreign := foreignFolders(p.usual(here))
+	usual := p.usual(here)
+	foreign := foreignFolders(usual)
 	for _, place := range places {
-		if err := overlay(place, foreign); err != nil {
+		err := error(unix.EINVAL)
+		if takesAnOverlay(place) {
+			err = overlay(place, foreign)
+		}
+		if errors.Is(err, unix.EINVAL) {
+			err = cover(place, usual)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", place, err)
 		}
 	}
@@ -120,6 +130,9 @@ func (p Places) usual(here string) []string {
 	usual := []string{p.Run, filepath.Dir(p.Run), p.Output, here, os.TempDir()}
 	for _, name := range []string{"HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"} {
 		usual = append(usual, os.Getenv(name))
+	}
+	for _, cache := range []string{".cache/torch_extensions", ".triton/cache"} {
+		usual = append(usual, filepath.Join(cmp.Or(os.Getenv("HOME"), "/"), cache))
 	}
 	return existing(usual)
 }
@@ -209,5 +222,8 @@ func overlay(place string, foreign map[string]fs.FileMode) error {
 			}
 		}
 	}
-	return unix.Mount(source, place, "overlay", 0, fmt.Sprintf("lowerdir=/proc/self/fd/%d,upperdir=upper,workdir=work,userxattr", lower))
+	if err = unix.Mount(source, place, "overlay", 0, fmt.Sprintf("lowerdir=/proc/self/fd/%d,upperdir=upper,workdir=work,userxattr", lower)); err != nil {
+		return errors.Join(err, unix.Unmount(place, unix.MNT_DETACH))
+	}
+	return nil
 }
