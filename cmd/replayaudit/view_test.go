@@ -98,7 +98,7 @@ func TestStorageThatTakesNoOverlayIsKeptFromAVerifierToo(t *testing.T) {
 		mount -t overlay -o lowerdir=1,upperdir=u2,workdir=w2,userxattr none 2
 		mkdir -p 2/work/out/run/saved 2/work/out/run/proof; cd 2/work
 		echo old | tee log >out/run/saved/shard; head -c 2000000 /dev/zero >out/large; ln -s run out/link
-		all() { find . -not -path '*/proof/*' -printf '%p %s\n' | sort; }; before=$(all)
+		all() { find . -not -path '*/proof*' -printf '%p %s\n' | sort; }; before=$(all)
 		"$0" private-view --run out/run --output out --proof out/run/proof -- sh -ec "$2"
 		test "$(all)" = "$before"; cat out/run/proof/proved`
 	const script = `echo new >>log; mkdir out/logs; echo new >out/logs/a; seen=$(cat log out/link/saved/shard)
