@@ -25,6 +25,8 @@ const (
 	overflowRescan = time.Minute
 	// overflowLinkLife is how long after it was last touched a link is deleted, if its run's folder is gone.
 	overflowLinkLife = 24 * time.Hour
+	// overflowPatience is how long the other second spools wait for a look at one.
+	overflowPatience = 10 * time.Second
 	reserveFolder    = "overflow-reserve"
 	reservedLinks    = 4
 	maxPathBytes     = 4096
@@ -99,20 +101,48 @@ func (s *spool) lookAtOverflow(before map[string]overflow) (map[string]overflow,
 			now[id] = last
 			continue
 		}
-		dir, target, err := follow(link)
-		found := overflow{err: unlessAbsent(err)}
-		if err == nil {
-			found = s.lookAt(dir, last.listedAt.IsZero() || last.err != nil)
-		}
+		found := s.lookBehind(id, link, info.ModTime(), last.listedAt.IsZero() || last.err != nil)
 		if found.err != nil && last.err == nil {
 			s.log.Warn("cannot read a second spool, where evidence may wait", "error", found.err)
 		}
-		found.touchedAt, found.listedAt = info.ModTime(), time.Now()
-		if now[id] = found; err == nil && time.Since(info.ModTime()) > overflowLinkLife && isDeleted(filepath.Dir(target)) {
-			_ = os.Remove(link) // if it fails, the next look tries again
-		}
+		now[id] = found
 	}
 	return now, unlessAbsent(unlisted)
+}
+
+// lookBehind lists the second spool that a link stands for, and deletes a link that is no longer needed. One run's
+// storage may hang, and must not hold up the others. So a look that is overdue goes on by itself, and no second one begins.
+func (s *spool) lookBehind(id, link string, touchedAt time.Time, first bool) overflow {
+	done, isOverdue := s.overdueLooks[id]
+	if !isOverdue {
+		done = make(chan overflow, 1)
+		go func() {
+			began := time.Now()
+			dir, target, err := follow(link)
+			found := overflow{err: unlessAbsent(err)}
+			if err == nil {
+				found = s.lookAt(dir, first)
+			}
+			if err == nil && time.Since(touchedAt) > overflowLinkLife && isDeleted(filepath.Dir(target)) {
+				_ = os.Remove(link) // if it fails, the next look tries again
+			}
+			found.touchedAt, found.listedAt = touchedAt, began
+			done <- found
+		}()
+	}
+	if !isOverdue || len(done) > 0 {
+		select {
+		case found := <-done:
+			delete(s.overdueLooks, id)
+			return found
+		case <-time.After(overflowPatience):
+		}
+	}
+	if s.overdueLooks == nil {
+		s.overdueLooks = map[string]chan overflow{}
+	}
+	s.overdueLooks[id] = done
+	return overflow{err: fmt.Errorf("the storage behind %s does not answer", link)}
 }
 
 // follow returns the path by which to reach the second spool that a link stands for, and that spool's own.

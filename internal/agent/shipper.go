@@ -74,6 +74,9 @@ type shipper struct {
 	refusedHosts []string      // the names for which the service refuses this credential, the latest last
 	monitors     map[string]*checkpoint.Monitor
 	newMonitors  bool // some monitors have not been reported on yet
+	// foundAt is when checkFiles last had a result, or nothing to check. looksGivenUp counts how often that was too long ago.
+	foundAt      time.Time
+	looksGivenUp int
 }
 
 // record is a record in the spool that is not yet settled. Only the shipper's own goroutine uses its times.
@@ -441,8 +444,11 @@ func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
 	s.monitors = monitors
 }
 
+// firstLookPatience is how long an agent keeps the task of checking files without any result. Its mount may hang.
+const firstLookPatience = 15 * time.Second
+
 // checkFiles returns the results of the checks that finish at once. Slower ones go with a later call. blind says
-// that there are none, and that this host cannot read some of the files.
+// that there are none, and that this host cannot read some of the files, or has had no result for long.
 func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck, blind bool) {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
@@ -454,6 +460,11 @@ func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck, bli
 		} else if !errors.Is(err, checkpoint.ErrUnfinished) {
 			checked = append(checked, &api.FileCheck{Id: id, Problem: err.Error()})
 		}
+	}
+	if len(checked) > 0 || len(s.monitors) == 0 || s.foundAt.IsZero() {
+		s.foundAt = time.Now()
+	} else if time.Since(s.foundAt) > firstLookPatience<<s.looksGivenUp { // If all hosts are as slow, one waits long enough in the end.
+		blind, s.looksGivenUp = true, min(s.looksGivenUp+1, 8)
 	}
 	return checked, blind && len(checked) == 0
 }

@@ -1,11 +1,13 @@
 package checkpoint_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
@@ -186,4 +188,22 @@ func TestAnEmptyMountPointLosesNothing(t *testing.T) {
 	if err := checkpoint.Verify(c); !errors.Is(err, checkpoint.ErrGone) {
 		t.Errorf("in the run's folder: %v", err)
 	}
+}
+
+func TestALookThatOutlastsItsCallIsGivenToTheNext(t *testing.T) {
+	folder := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		monitor := checkpoint.NewLazyMonitor(folder, func() (*pb.Checkpoint, error) {
+			time.Sleep(time.Minute)
+			return &pb.Checkpoint{Path: folder, Files: []*pb.File{{Name: "lost"}}}, nil
+		})
+		over, cancel := context.WithCancel(t.Context())
+		cancel()
+		for _, isFinished := range []bool{false, true} {
+			if err := monitor.Check(over); err == nil || errors.Is(err, checkpoint.ErrUnfinished) == isFinished {
+				t.Error(err)
+			}
+			time.Sleep(2 * time.Minute)
+		}
+	})
 }

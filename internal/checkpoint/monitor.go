@@ -53,6 +53,8 @@ type Monitor struct {
 	validUntil time.Time
 	hashed     hashResult
 	rehashing  bool
+	// unread says that the result came too late for the call that asked for it.
+	unread bool
 }
 
 type hashResult struct {
@@ -71,11 +73,12 @@ func NewLazyMonitor(path string, list func() (*pb.Checkpoint, error)) *Monitor {
 }
 
 // Check returns nil if the checkpoint is usable, ErrUnseen, ErrUnfinished, or what is wrong with it.
-// It returns when ctx ends, even if the file system hangs.
+// It returns when ctx ends, even if the file system hangs. The next call then gets that look's result, however long it took.
 func (m *Monitor) Check(ctx context.Context) error {
 	m.mu.Lock()
-	if time.Now().Before(m.validUntil) {
+	if m.unread || time.Now().Before(m.validUntil) {
 		defer m.mu.Unlock()
+		m.unread = false
 		return m.result
 	}
 	if m.looking == nil {
@@ -89,6 +92,7 @@ func (m *Monitor) Check(ctx context.Context) error {
 	case <-looking:
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		m.unread = false
 		return m.result
 	case <-ctx.Done():
 		return ErrUnfinished
@@ -98,7 +102,7 @@ func (m *Monitor) Check(ctx context.Context) error {
 // CheckNow is Check for a caller that paces and bounds its own calls. It always looks, however long that takes.
 func (m *Monitor) CheckNow() error {
 	m.mu.Lock()
-	m.validUntil = time.Time{}
+	m.validUntil, m.unread = time.Time{}, false
 	m.mu.Unlock()
 	return m.Check(context.Background())
 }
@@ -128,7 +132,7 @@ func (m *Monitor) look(hashed hashResult) {
 			go m.rehash(p, stamps)
 		}
 	}
-	m.result, m.validUntil = err, start.Add(rest)
+	m.result, m.validUntil, m.unread = err, start.Add(rest), true
 	close(m.looking)
 	m.looking = nil
 }

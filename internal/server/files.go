@@ -27,6 +27,8 @@ const (
 	// unless it was used within inUseFor.
 	keptMonitors = 64
 	inUseFor     = 10 * time.Second
+	// Once a look has taken this long, the leader leaves the run's files to an agent, so that retention goes on.
+	mountIsDeadAfter = 10 * time.Second
 )
 
 // files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
@@ -105,7 +107,7 @@ func (f *files) monitorOf(c judge.Checkpoint) *monitored {
 
 // checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
 func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
-	if f.storage == nil {
+	if f.storage == nil || viewIn(ctx).leavesFiles {
 		return checkpoint.ErrUnseen
 	}
 	m := f.monitorOf(c)
@@ -113,6 +115,24 @@ func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
 		return problem
 	}
 	return checkpoint.ErrUnfinished
+}
+
+// beginLooks has many checkpoints looked at side by side. One after another they would use up an answer's patience.
+func (f *files) beginLooks(ctx context.Context, all []judge.Checkpoint) {
+	ctx, impatient := withView(ctx, viewIn(ctx).ofAnotherRun())
+	impatient.gaveUp.Store(true)
+	for _, c := range all {
+		if usable.Decide(c.Facts(), notWithdrawn.Terms(pb.Grade_sampled)) == usable.None {
+			_ = f.checkLocally(ctx, c)
+		}
+	}
+}
+
+// isMountDead reports whether some look at the run's files is long overdue.
+func (f *files) isMountDead() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.active, func(m *monitored) bool { return m.hasTaken(mountIsDeadAfter) })
 }
 
 // reported returns the last finding in the ledger.

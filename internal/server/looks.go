@@ -36,6 +36,8 @@ type view struct {
 	began time.Time
 	// patience is set for work in the background, which waits for so long for each look.
 	patience time.Duration
+	// leavesFiles has checkpoints count as unseen, so that the ledger's findings decide.
+	leavesFiles bool
 	// gaveUp says that it has waited in vain. awaits and lacks say that it misses a look: one that may soon end, or one that hangs.
 	gaveUp, awaits, lacks atomic.Bool
 	// isBlind says that the look which hangs is one that no caller can make up for.
@@ -158,6 +160,13 @@ func (l *look[T]) again() {
 	if l.ended == nil {
 		l.start()
 	}
+}
+
+// hasTaken reports whether a read has been under way for so long.
+func (l *look[T]) hasTaken(long time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ended != nil && time.Since(l.since) > long
 }
 
 // isIdle is false while a read hangs, so that no second one piles up behind it.

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // shelf is storage with one number, and a latency.
@@ -108,5 +113,27 @@ func TestAnAnswerDoesNotWaitForEachOfManySlowLooks(t *testing.T) {
 			t.Errorf("the next took %v, and is stale: %v", time.Since(v.began), v.isIncomplete())
 		}
 		time.Sleep(2 * sweptFor)
+	})
+}
+
+// middling is storage that is too quick to be swept.
+type middling struct{ FileSystem }
+
+func (middling) Files(*checkpoint.Monitor) error { time.Sleep(10 * time.Millisecond); return nil }
+
+func TestALongListOnStorageOfMiddlingSpeedIsSeenWithinOneAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, page := &files{storage: middling{}, monitors: map[string]*monitored{}}, []judge.Checkpoint{}
+		for i := range maxPageSize {
+			page = append(page, judge.Checkpoint{Certificate: &pb.Certificate{Id: fmt.Sprint(i), Grade: pb.Grade_clean}})
+		}
+		ctx, seen := withView(t.Context(), newView())
+		f.beginLooks(ctx, page)
+		for _, c := range page {
+			_ = f.checkLocally(ctx, c)
+		}
+		if seen.isIncomplete() {
+			t.Error("the answer is stale")
+		}
 	})
 }

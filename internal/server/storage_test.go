@@ -54,3 +54,13 @@ func TestWhileANodesStorageHangsAnswersAreStaleAndAJobStillResumes(t *testing.T)
 	n.recommends(older)
 	fixture.Eventually(t, "no answer is stale", func() bool { return areAllStale(false) })
 }
+
+func TestRetentionGoesOnThoughTheLeadersMountHangs(t *testing.T) {
+	t.Parallel()
+	storage := &mount{}
+	n := startNode(t, openLedger(t), server.Config{Storage: storage})
+	storage.Lock()
+	defer storage.Unlock()
+	n.certify(t.TempDir(), 10, pb.Grade_clean)
+	fixture.Eventually(t, "the job may delete older checkpoints", func() bool { return n.feedback().GetCertified().GetStep() == 10 })
+}

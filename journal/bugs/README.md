@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
 - [`check` did not know a host that had trained](check-does-not-know-a-host.md)
 - [`check` passed an accused host that had never called](check-passes-an-accused-host-that-never-called.md)
+- [`check` took nvidia-smi's errors for serials](check-takes-errors-for-serials.md)
 - [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
 - [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
 - [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
@@ -269,9 +270,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone suspect cast no doubt on other runs](a-suspect-casts-no-doubt-on-other-runs.md)
 - [A lone suspect's later steps were recommended](kept-suspects-steps-are-recommended.md)
 - [A long cut starved the check of the promises](a-long-cut-starves-the-check-of-the-promises.md)
+- [A long run's listing was stale for good](a-long-listing-is-stale-for-good.md)
 - [A look back cleared a wrong average, and a wrong buffer](a-look-back-clears-a-wrong-average-or-buffer.md)
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
+- [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
+- [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
+- [One hung mount stopped what other machines could do](one-hung-mount-stops-what-others-could-do.md)
 - [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
 - [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
 - [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
