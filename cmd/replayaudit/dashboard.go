@@ -17,6 +17,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/embedded"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -49,7 +50,7 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 		if err != nil {
 			return err
 		}
-		whole, err := filepath.Abs(folder)
+		whole, err := storage.Abs(folder)
 		if err != nil {
 			return err
 		}

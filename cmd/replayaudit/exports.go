@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"text/tabwriter"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/incident"
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -84,7 +84,7 @@ func (q *query) visibleFolder(ctx context.Context, run string) (folder string, e
 	if q.folder == "" {
 		folder, err = q.folderOf(ctx, run)
 	} else {
-		folder, err = filepath.Abs(q.folder)
+		folder, err = storage.Abs(q.folder)
 	}
 	if err != nil {
 		return "", err
@@ -92,7 +92,7 @@ func (q *query) visibleFolder(ctx context.Context, run string) (folder string, e
 	if identity.Look(folder).Run == "" {
 		return "", exitError{exitFinding, fmt.Errorf("this machine cannot see the run's folder, %s", folder)}
 	}
-	return filepath.Abs(folder)
+	return storage.Abs(folder)
 }
 
 func (q *query) settleExports(ctx context.Context, run, folder, only string) ([]exports.Export, error) {

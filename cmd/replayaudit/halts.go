@@ -88,7 +88,7 @@ Exit codes:
 
 // asCertified spells a checkpoint's path as the run's newest certificate for that place does. Either may lead through a link.
 func asCertified(ctx context.Context, q *query, run, path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := storage.Abs(path)
 	if err != nil {
 		return "", err
 	}

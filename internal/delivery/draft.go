@@ -28,7 +28,7 @@ type Draft struct {
 
 // Begin takes over the draft of a delivery that was killed. out must be new, or an empty folder.
 func Begin(out string) (*Draft, error) {
-	out, err := filepath.Abs(out)
+	out, err := storage.Abs(out)
 	if real, failed := filepath.EvalSymlinks(out); failed == nil {
 		out = real
 	}

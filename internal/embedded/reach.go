@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -128,7 +130,7 @@ func (a *Access) serve() error {
 		}
 		return fmt.Errorf("it belongs to user %d; run this command as that user", owner.Uid)
 	}
-	folder, err := filepath.Abs(a.folder)
+	folder, err := storage.Abs(a.folder)
 	if err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func hasTwoSteps(points []client.Point) bool {
 
 // beginsAtItsOwn reports whether Begin is in the run's folder, or in a framework's output folder around that.
 func (c Config) beginsAtItsOwn(now *api.RunStatus) bool {
-	begin, err := filepath.Abs(c.Begin)
+	begin, err := storage.Abs(c.Begin)
 	folder := strings.TrimSuffix(storage.Resolve(c.folderOf(now)), "/"+identity.DefaultFolder)
 	return err == nil && c.Begin != "" && strings.HasPrefix(storage.Resolve(begin), folder+"/")
 }

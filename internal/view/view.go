@@ -21,6 +21,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // source marks the view's mounts. The library looks for it, to know that it is in one.
@@ -191,7 +193,7 @@ func channels(command []string) (paths []string) {
 // existing returns the real paths of those that exist, each once.
 func existing(paths []string) (found []string) {
 	for _, path := range paths {
-		absolute, _ := filepath.Abs(path)
+		absolute, _ := storage.Abs(path)
 		if resolved, err := filepath.EvalSymlinks(absolute); err == nil && path != "" && !slices.Contains(found, resolved) {
 			found = append(found, resolved)
 		}

@@ -2,6 +2,7 @@
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../../README.md#known-issues) lists those that are open.
 
+- [`status` hung on a dead mount](status-hangs-on-a-dead-mount.md)
 - [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
 - [A restarted supervisor forgets a difference](restarted-supervisor-forgets-a-difference.md)
 - [`agent --shared` set a dead host's evidence aside](shared-agent-sets-a-dead-hosts-evidence-aside.md)
@@ -26,6 +27,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
 - [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
+- [Nodes on slow disks elected no leader](slow-disks-elect-no-leader.md)
 - [Restarts put off the look back, and end its replayers](restarts-put-off-the-look-back.md)
 - [`resume --accept screened` passed over a proved copy of the same step](a-proved-copy-is-passed-over.md)
 - [`resume` gave step 0 for a job with convolutions](resume-gives-step-0-for-a-convolutional-job.md)

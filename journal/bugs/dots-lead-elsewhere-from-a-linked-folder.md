@@ -1,13 +1,13 @@
-# From a linked working folder, `..` led elsewhere
+# `..` led elsewhere from a linked working folder
 
-**Who found it.** An independent review of the operator's tools.
+**Found by** an independent review of the operator's tools.
 
-**How it showed.** `deliver RUN ../model` wrote beside the link, where no other program looks, and `exports ../out` read another run's list.
+**How it showed.** In a folder that the shell had reached through a link, `deliver` wrote `../model` beside the link, and `exports ../out` read another run's list.
 
-**Cause.** Go makes a path absolute by joining it to `$PWD`, and drops `..` by its text.
+**Cause.** `filepath.Abs` joins `$PWD`, which keeps the link, and drops `..` as text.
 
-**Fix.** Each command first sets `$PWD` to the real folder.
+**Fix.** Typed paths go through `storage.Abs`, which resolves links up to the last `..`. The name of a node's high-water mark stays as it was.
 
 **Test.** `TestDotsLeadWhereTheyDoForEveryOtherProgram`.
 
-**Cost.** Jobs and hooks see that `$PWD` too.
+**Cost.** None.

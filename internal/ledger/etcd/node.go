@@ -3,7 +3,8 @@
 // It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
-// node.go controls a running etcd, dial.go its connections, guard.go what it vouches for, and applied.go reads its log.
+// node.go controls a running etcd, dial.go its connections, guard.go what it vouches for, patience.go
+// its elections on slow disks, and applied.go reads its log.
 // log_end.go follows that log on disk, files.go reads and writes a stopped one's files,
 // pages.go reads a database that may be damaged, and log.go adapts etcd's logger.
 package etcd
@@ -150,6 +151,7 @@ func Start(c Config) (*Node, error) {
 	if c.Adapt != nil {
 		err = adaptTransports(server, c.Adapt)
 	}
+	bePatient(server, time.Duration(c.HeartbeatMs)*time.Millisecond)
 	if c.Files != nil {
 		guard(server, c.Files)
 	}
