@@ -27,6 +27,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
 - [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
+- [No proof could start on Lustre](no-proof-on-lustre.md)
 - [Nodes on slow disks elected no leader](slow-disks-elect-no-leader.md)
 - [Restarts put off the look back, and end its replayers](restarts-put-off-the-look-back.md)
 - [`resume --accept screened` passed over a proved copy of the same step](a-proved-copy-is-passed-over.md)
