@@ -730,3 +730,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)
 - [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)
+- [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
+- [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
+- [No proof could start on Lustre](no-proof-on-lustre.md)
+- [`verify` took a rotten copy for a proof](verify-takes-a-rotten-copy-for-a-proof.md)
