@@ -734,3 +734,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
 - [No proof could start on Lustre](no-proof-on-lustre.md)
 - [`verify` took a rotten copy for a proof](verify-takes-a-rotten-copy-for-a-proof.md)
+- [A replaced layer was saved, proved and delivered as it first was](a-replaced-layer-is-saved-as-it-first-was.md)
+- [A restart trained a layer that the loop had frozen](a-restart-trains-a-frozen-layer.md)
+- [A wrapped loader repeated data on other ranks](a-wrapped-loader-repeats-data-on-other-ranks.md)
+- [Whether a left turn was whole was guessed](left-turns-were-judged-by-a-guess.md)
+- [A stateful loader in a `zip` lost a batch at each restart](a-stateful-loader-in-a-zip-loses-a-batch.md)

@@ -9,7 +9,7 @@ from replayaudit.paths import stray_among
 _PREFIX = "REPLAYAUDIT_"
 #: The variables that people set for a job, without the prefix.
 VARIABLES = (
-    *("ACCEPT", "ACCEPT_DOUBTFUL", "ACCEPT_LEFT_TURN", "ANY_VERSION", "CHECK_DATA"),
+    *("ACCEPT", "ACCEPT_DOUBTFUL", "ANY_VERSION", "CHECK_DATA"),
     *("COMPILE_FOREIGN", "CREDENTIAL", "DETERMINISTIC", "EVALUATIONS_ONLY_REPORTED"),
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),

@@ -30,6 +30,8 @@ def ends(me, how, last):
         if NOW["step"] == last and how != "fault":
             if (how, me.rank) == ("signal", 1):
                 signal.raise_signal(signal.SIGTERM)
+            if last == 6:
+                continue
             try:
                 if how == "error":
                     raise EOFError

@@ -154,18 +154,20 @@ def leaves_in_a_turn(me, last, is_whole):
             schedule.step()
         if NOW["step"] == last:
             break
-    me.audit.finish()
+    me.audit and me.audit.finish()
 
 
-@pytest.mark.parametrize(
-    ("last", "is_whole", "saved"), [(3, True, 3), (3, False, 2), (4, False, 2)]
-)
-def test_a_turn_that_is_left_halfway_gets_no_checkpoint(tmp_path, last, is_whole, saved):
-    got = run(tmp_path, leaves_in_a_turn, last, is_whole, ranks=2)
-    assert (got.error, got.recommended) == ("", saved)
+@pytest.mark.parametrize(("last", "is_whole"), [(3, True), (3, False), (4, False)])
+def test_a_restart_passes_over_a_turn_that_was_left(tmp_path, last, is_whole):
+    train = partial(run, tmp_path, leaves_in_a_turn, ranks=2, checkpoint_keep=1)
+    got = train(last, is_whole)
+    assert (got.error, got.recommended) == ("", last)
+    again = train(10, True)
+    assert (again.error, min(again.states)) == ("", 3)
+    assert again.first_difference(train(10, True, audited=False)) is None
 
 
-def leaves_before_a_clamp(me, is_whole):
+def leaves_before_a_clamp(me, last):
     model = DDP(mlp())
     optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
     steps = me.steps(model, optimizer, 9, replay_share=1e-6)
@@ -173,17 +175,59 @@ def leaves_before_a_clamp(me, is_whole):
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
-        if NOW["step"] < 5 or is_whole:
-            model.module[0].bias.data.clamp_(-0.05, 0.05)
-        if NOW["step"] == 5:
-            break
+        if NOW["step"] == last:
+            return me.audit.finish()
+        model.module[0].bias.data.clamp_(-0.05, 0.05)
+
+
+def test_no_restart_trains_on_from_a_turn_that_was_left_before_it_wrote_weights(tmp_path):
+    train = partial(run, tmp_path, leaves_before_a_clamp, ranks=2)
+    assert train(5).error == ""
+    again = train(None)
+    assert (again.error, min(again.states)) == ("", 5)
+    assert again.first_difference(train(None, audited=False)) is None
+
+
+def finishes_within_an_update(me, ranks_within):
+    """As a signal's handler does. The other ranks have not begun that update."""
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+
+    def leave(is_the_place):
+        if is_the_place and NOW["step"] == 3:
+            me.audit.finish()
+            raise EOFError
+
+    override("aten::sqrt", before=lambda *_: leave(me.rank in ranks_within))
+    with contextlib.suppress(EOFError):
+        for rows in me.steps(model, optimizer, 3):
+            me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+            leave(me.rank not in ranks_within)
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("ranks_within", [(0, 1, 2), (1,)])
+def test_half_an_update_gets_no_checkpoint_and_makes_no_suspect(tmp_path, ranks_within):
+    got = run(tmp_path, finishes_within_an_update, ranks_within)
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), 2)
+
+
+def warms_up_in_a_zip(me):
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters())
+    schedule = LinearLR(optimizer, total_iters=18)
+    steps = me.steps(model, optimizer, 21, extra={"schedule": schedule}, checkpoint_every=20)
+    for _, rows in zip(range(21), steps, strict=False):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        schedule.step()
     me.audit.finish()
 
 
-@pytest.mark.parametrize(("is_whole", "saved"), [(True, 5), (False, 4)])
-def test_a_turn_that_is_left_before_it_writes_weights_gets_no_checkpoint(tmp_path, is_whole, saved):
-    got = run(tmp_path, leaves_before_a_clamp, is_whole, ranks=2)
-    assert (got.error, got.recommended) == ("", saved)
+def test_a_last_turn_gets_a_checkpoint_though_its_rate_no_longer_changes(tmp_path):
+    assert run(tmp_path, warms_up_in_a_zip, ranks=1).recommended == 21
 
 
 def breaks_and_finishes(me):
@@ -232,12 +276,12 @@ def test_no_restart_trains_on_from_a_turn_that_was_left_before_an_epochs_schedul
     assert (left.listed_suspects, left.recommended) == (set(), 3)
     assert train(3, verify=str(left.folder / "attempt-1-step-3")).error == ""
     assert "step-3-verified" in left._command("resume", accept="clean")
-    for choice in {}, {"resume": left._command("resume").strip()}, {"accept": "clean"}:
-        refused = train(None, **choice)
-        assert "extra['schedule'] may have missed" in refused.error and not refused.states
-    before = f"{left.folder}/attempt-1-step-2"
-    assert refused.error.endswith(before)
-    again = train(None, resume=before)
+    refused = train(None, accept="clean")
+    assert "step-2 is only screened" in refused.error and not refused.states
+    refused = train(None, resume=left._command("resume").strip())
+    assert "extra['schedule'] may have missed" in refused.error and not refused.states
+    assert refused.error.endswith(f"{left.folder}/attempt-1-step-2")
+    again = train(None)
     assert (again.error, list(again.states)) == ("", [3, 4, 5, 6])
     assert again.first_difference(train(None, audited=False)) is None
 
@@ -248,16 +292,16 @@ def test_a_run_that_was_left_in_its_last_turn_gets_more_steps_only_by_a_persons_
     same = train(3, 3)
     assert (same.error, same.states) == ("", {})
     assert f"REPLAYAUDIT_RESUME to {folder}/attempt-1-step-2" in train(None).error
-    ordered = train(None, accept_left_turn=True)
+    ordered = train(None, resume=str(folder / "attempt-1-step-3"))
     assert (ordered.error, list(ordered.states)) == ("", [4, 5, 6])
 
 
-def leaves_after(me, last, halves_every=0, warms_up=False):
+def leaves_after(me, last, halves_every=0, warms_up=False, count=6):
     """It sets its rate by hand, unless it `warms_up`."""
     model = DDP(mlp())
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
     extra = {"schedule": LinearLR(optimizer, total_iters=1)} if warms_up else {}
-    for rows in me.steps(model, optimizer, 6, extra=extra):
+    for rows in me.steps(model, optimizer, count, extra=extra):
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
@@ -272,8 +316,8 @@ def leaves_after(me, last, halves_every=0, warms_up=False):
 
 @pytest.mark.parametrize("warms_up", [False, True])
 def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_path, warms_up):
-    train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_every=10)
-    for step in 3, 4:
+    train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_keep=1)
+    for step in 3, 3, 5:
         left = train(step, 0, warms_up)
         assert (left.error, left.recommended) == ("", step)
     last = train(None, 0, warms_up)
@@ -283,12 +327,10 @@ def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_p
 
 def test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change(tmp_path):
     train = partial(run, tmp_path, leaves_after, ranks=2)
-    assert train(3, 2).error == ""
-    assert train(4, 2, accept_left_turn=True).error == ""  # It has not changed in this start.
-    assert "the optimizer's settings may have missed" in train(None, 2).error
+    assert train(6, 2).error == ""
+    assert "the optimizer's settings may have missed" in train(None, 2, False, 8).error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its rate has been constant so far")
 def test_a_first_change_by_hand_that_a_break_has_skipped_is_not_lost(tmp_path):
     train = partial(run, tmp_path, leaves_after, ranks=2)
     train(2, 2)
@@ -320,7 +362,6 @@ def scales_its_loss_now_and_then(me, last):
             progress.scale /= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loader's epoch looks the same")
 def test_a_rare_change_to_a_busy_object_that_a_break_has_skipped_is_not_lost(tmp_path):
     train = partial(run, tmp_path, scales_its_loss_now_and_then, ranks=2)
     train(2)
@@ -363,10 +404,18 @@ def draws_from_a_loader(me, stop, order):
 
 def test_a_restart_that_would_skip_the_batch_that_zip_has_drawn_is_refused(tmp_path):
     train = partial(run, tmp_path, draws_from_a_loader, ranks=2, checkpoint_every=10)
-    assert train(3, "zip").error == ""
+    assert train(3, "zip", check_data=False).error == ""
     refused = train(None, "zip")
     assert "would skip a batch" in refused.error and not refused.states
     assert train(None, "zip", check_data=False).states[4] == [5, 5]
+
+
+def test_a_stateful_loader_in_a_zip_is_refused_before_it_is_saved(tmp_path):
+    got = run(tmp_path, draws_from_a_loader, None, "zip", ranks=2, checkpoint_every=1)
+    assert "each restart would skip a batch" in got.error
+    assert not list(got.folder.glob("attempt-*-step-[1-9]"))
+    mended = run(tmp_path, draws_from_a_loader, None, "in the body", ranks=2)
+    assert (mended.error, mended.states[1]) == ("", [1, 1])
 
 
 def test_a_loader_that_is_drawn_from_in_the_body_goes_on_with_its_next_batch(tmp_path):
@@ -390,13 +439,11 @@ def draws_as_its_body_ends(me, stop):
             return audit.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an epoch's end")
 def test_a_batch_that_was_drawn_just_before_a_break_is_not_skipped(tmp_path):
     train = partial(run, tmp_path, draws_as_its_body_ends, ranks=2, checkpoint_every=10)
-    if error := train(3).error:
-        pytest.fail(error)
-    again = train(None)
-    assert again.error or again.states[4] == [4, 4]
+    assert "extra['loader'].drawn moves before the script asks" in train(3).error
+    assert train(3, check_data=False).error == ""
+    assert train(None, check_data=False).states[4] == [4, 4]
 
 
 KEEPS_ITS_STEPS = """

@@ -126,8 +126,7 @@ class Preamble:
 
     def _put_back(self, with_rates: bool) -> None:
         state, loaded = self._state, self._loaded
-        for name in state.loaded_unfrozen:
-            state.parameters[name].requires_grad_(True)
+        state.flags.restore_weights()
         now = state.small_state()
         changed = [
             name

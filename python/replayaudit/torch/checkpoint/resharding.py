@@ -22,7 +22,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
-from torch.utils.data import DataLoader
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade, Lineage
@@ -197,8 +196,8 @@ def _check_own_values(
     if parts:
         raise ValueError(f"each rank has saved its own part of {parts[0]}")
     # A loader counts its own rank's batches, even where all ranks have the same count.
-    started = (name for name, saved in small_state["extra"].items() if saved)
-    own += [f"extra.{name}" for name in started if isinstance(state.extra.get(name), DataLoader)]
+    started = (name for name in state.extra if small_state["extra"].get(name))
+    own += [f"extra.{name}" for name in started if state.extra_states.has_loader(name)]
     if own and check_data:
         raise ValueError(
             f"each rank has its own {own[0]}. If that is a position in the data, some of it would "

@@ -30,6 +30,7 @@ class ExtraStates:
         #: The fingerprint of each object's state in the checkpoint that the job has loaded.
         self.loaded: dict[str, int] = {}
         self._settable: Container[str] = extra
+        self._asked = 0
 
     def get(self, name: str) -> Any:
         with _wrapping("state_dict", self._state_of):
@@ -42,6 +43,12 @@ class ExtraStates:
                     f"extra[{name!r}] looks for {error} in the state of a loader, which is empty "
                     "until the script starts it. Pass that state on as it is"
                 ) from error
+
+    def has_loader(self, name: str) -> bool:
+        """Whether that object is a data loader, or asks one for its state."""
+        self._asked = 0
+        self.get(name)
+        return bool(self._asked) or isinstance(self._extra[name], DataLoader)
 
     def set(self, name: str, state: Any) -> None:
         if name in self._settable:
@@ -57,6 +64,7 @@ class ExtraStates:
             self._settable = self._extra
 
     def _state_of(self, loader: Any, ask: Callable[[], Any], *_: Any) -> Any:
+        self._asked += 1
         try:
             return _without_starting(loader, ask)
         except _UnstartedError:

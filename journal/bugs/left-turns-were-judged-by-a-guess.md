@@ -1,0 +1,13 @@
+# Whether a left turn was whole was guessed
+
+**Found by** an independent review of checkpoints, and by three expected failures. A signal's handler called `finish` within `optimizer.step()`, and half an update was certified. A whole last turn got no checkpoint once a warm-up had ended. A `break` before the first change of a rate by hand gave a restart other bits.
+
+**Cause.** The audit learned what changes in every turn, and took a turn for whole if all of that had changed.
+
+**Fix.** It learns nothing. A left turn is saved, unless some rank is within its update or the ranks are at different optimizers. A restart passes over that save, unless all steps were done. The setting `accept_left_turn`, which no release had, is gone.
+
+**Tests.** `tests/torch/test_leaving_the_loop.py`.
+
+**Cost.** A job that calls `finish` after its update repeats up to one interval. The note in the manifest has one more key.
+
+**Left.** A finished run that gets more steps is refused only if something in `extra`, or a rate that has changed before, stood still in its last turn, and no person has named that checkpoint. To refuse it always would stop every loop over `zip` from being extended.
