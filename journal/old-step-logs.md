@@ -40,3 +40,7 @@ Packing 200 steps of 256 ranks, with random fingerprints in a real log's lines, 
 | `attempts/` and `launches/`, which are not pruned | 0.8 GB | 20,000 |
 
 So **the bytes are bounded only in a run that is proved.** A pack is also a single file, whose loss ends later proofs, as the loss of all ranks' logs did before.
+
+## Later
+
+The deletion [lost logs that proofs needed](bugs/step-logs-are-deleted-that-a-proof-needs.md), and is gone. Logs are only packed.

@@ -739,3 +739,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A wrapped loader repeated data on other ranks](a-wrapped-loader-repeats-data-on-other-ranks.md)
 - [Whether a left turn was whole was guessed](left-turns-were-judged-by-a-guess.md)
 - [A stateful loader in a `zip` lost a batch at each restart](a-stateful-loader-in-a-zip-loses-a-batch.md)
+- [Step logs were deleted that a proof needed](step-logs-are-deleted-that-a-proof-needs.md)

@@ -1,8 +1,7 @@
-"""A long run's old logs are packed, or deleted once no proof can need them."""
+"""A long run's old logs are packed, and never deleted."""
 
 import contextlib
 import os
-import shutil
 import threading
 from pathlib import Path
 from types import SimpleNamespace
@@ -26,10 +25,10 @@ def files_under(folder, *names):
     return {str(each.relative_to(folder)) for each in found}
 
 
-def tidy(folder, checkpoint, last_old_step, **feedback):
+def tidy(folder, last_old_step, **feedback):
     spool = SimpleNamespace(feedback=lambda: Feedback(**feedback))
     world = SimpleNamespace(folder=RunFolder(folder), spool=spool)
-    old_logs.OldLogs(world, "").tidy(checkpoint, last_old_step)
+    old_logs.OldLogs(world).tidy(last_old_step)
 
 
 def train(folder, attempt, steps, previous=""):
@@ -95,51 +94,28 @@ def test_3000_restarts_leave_one_file_for_each_old_checkpoint_and_all_can_be_pro
         for attempt in range(1, 3001):
             last = train(tmp_path, attempt, [200 * attempt], last)
             (tmp_path / f"logged/{attempt}.json").touch()
-        tidy(tmp_path, last, 575_000, to_replay=[Stretch(attempt=1, through=9)])
+        tidy(tmp_path, 575_000, to_replay=[Stretch(attempt=1, through=9)])
     assert len(files_under(tmp_path, "logged")) == 3000
-    tidy(tmp_path, last, 575_000)
+    tidy(tmp_path, 575_000)
     assert files_under(tmp_path, "logged") == {f"logged/{n}.json" for n in range(2875, 3001)}
     names = [Path(each).name for each in files_under(tmp_path, "trails")]
     assert (names.count(packs.PACK), names.count("0.json"), len(names)) == (2875, 125, 3000)
     assert len(list(unproved(tmp_path, last, 0, ()))) == 3000
 
 
-def test_only_old_logs_behind_three_clean_copies_are_deleted(tmp_path):
+def test_a_proof_can_begin_at_step_0_however_many_clean_copies_there_are(tmp_path):
     last = train(tmp_path, 1, range(1, 11))
-    (tmp_path / train(tmp_path, 2, [11], last)).mkdir()
-    prove(tmp_path, 1, [7, 8])
-    tidy(tmp_path, last, 10)
-    assert steps_with_logs(tmp_path) == [*range(1, 12)]
-    prove(tmp_path, 1, [9])
-    tidy(tmp_path, last, 4)
-    assert steps_with_logs(tmp_path) == [*range(4, 12)]
-    tidy(tmp_path, last, 10)
-    assert steps_with_logs(tmp_path) == [*range(7, 12)]
-
-
-@pytest.mark.parametrize("kept", ["a milestone", "a branch", "a framework's", "other proofs"])
-def test_the_logs_that_lead_to_another_checkpoint_stay(tmp_path, kept):
-    folder = tmp_path / "replayaudit"
-    last, fork = train(folder, 1, range(1, 11)), "attempt-1-step-3"
-    prove(folder, 1, [7, 8, 9])
-    if kept == "a framework's":
-        RunFolder(folder).note_saves_in({"."})
-        (tmp_path / "checkpoint-3").mkdir()
-        shutil.copy(folder / "trails" / fork / "0.json", tmp_path / "checkpoint-3/manifest.json")
-    elif kept == "other proofs":
-        last = train(folder, 2, [20], fork)
-    else:
-        (folder / (train(folder, 2, [20], fork) if kept == "a branch" else fork)).mkdir()
-    tidy(folder, last, 10)
-    expected = range(1, 11) if kept == "other proofs" else [1, 2, 3, 7, 8, 9, 10]
-    assert [each for each in steps_with_logs(folder) if each < 20] == list(expected)
+    prove(tmp_path, 1, range(5, 11))
+    tidy(tmp_path, 10)
+    assert steps_with_logs(tmp_path) == [*range(1, 11)]
+    assert len(list(unproved(tmp_path, last, 0, ()))) == 10
 
 
 def test_packed_logs_prove_a_run_and_point_at_its_fault(tmp_path):
     for fault, ending in ("", "proved"), ("mean", "step 3 differs"):
         (root := tmp_path / (fault or "sound")).mkdir()
         (job := Run(root)).train(fault)
-        tidy(root / "run", "attempt-1-step-4", 4)
+        tidy(root / "run", 4)
         assert {Path(each).name for each in files_under(root, "run/trails")} == {packs.PACK}
         assert ending in job.verify()
 
