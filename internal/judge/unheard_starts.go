@@ -31,6 +31,8 @@ type unheardStarts struct {
 	anyAccusedAt AnyAccusedAt
 	// reach has, by a launch's first attempt, its last one that has a certificate.
 	reach map[uint32]uint32
+	// skipped has, likewise, the first and last of each row of numbers that it passed over. Another job may have had those.
+	skipped map[uint32][][2]uint32
 	// given is the attempt that stands for the checkpoint which the run began from, or 0. No chip took part in it.
 	given uint32
 	// unattributed are the attempts that earlier releases certified, in order. Each is taken for the last launch's.
@@ -49,7 +51,7 @@ func (j *Judge) HeedAnyAccused(anyAccusedAt AnyAccusedAt) {
 }
 
 func newUnheardStarts() unheardStarts {
-	return unheardStarts{reach: map[uint32]uint32{}, proved: map[uint32]uint32{}, waited: map[uint32]int{}}
+	return unheardStarts{reach: map[uint32]uint32{}, skipped: map[uint32][][2]uint32{}, proved: map[uint32]uint32{}, waited: map[uint32]int{}}
 }
 
 // apply takes in any entry. It returns the first attempt of which a certificate tells more, if it does.
@@ -63,6 +65,11 @@ func (u *unheardStarts) apply(e *pb.Entry, ls *launches) (from uint32, isNews bo
 	}
 	from = ls.firstOfLaunchWith(c.Attempt)
 	if first := c.GetLaunch(); first > 0 && u.reach[first] < c.Attempt {
+		for i, all := 1, listed(c); i < len(all); i++ {
+			if before := all[i-1].attempt; before >= max(first, u.reach[first]) && all[i].attempt > before+1 {
+				u.skipped[first] = append(u.skipped[first], [2]uint32{before + 1, all[i].attempt - 1})
+			}
+		}
 		u.reach[first], from, isNews = c.Attempt, min(from, first), true
 	} else if i, known := slices.BinarySearch(u.unattributed, c.Attempt); c.Launch == nil && !known {
 		u.unattributed, isNews = slices.Insert(u.unattributed, i, c.Attempt), true
@@ -151,6 +158,9 @@ func (j *Judge) stepsWithoutLaunch() (steps spans) {
 			began = l.began
 		}
 		reach = max(reach, u.reach[l.lastFirst])
+		for _, row := range u.skipped[l.lastFirst] {
+			gap(row[0]-1, min(row[1], heard), began)
+		}
 		gap(heard, ls.lastAttempt(i), began)
 	}
 	return steps
@@ -187,7 +197,8 @@ func (j *Judge) absences() cleared {
 						heard = append(heard, through)
 					}
 				}
-				if l, last := ls.all[i], min(heard[i], end-1); last >= l.first && l.size >= max(l.count, 1) && !slices.ContainsFunc(alike, l.chips.has) {
+				if l, last := ls.all[i], min(heard[i], end-1); last >= l.first && l.size >= max(l.count, 1) &&
+					j.doubts.unheardStarts.skipped[l.lastFirst] == nil && !slices.ContainsFunc(alike, l.chips.has) {
 					away[id] = append(away[id], namedSpan("", l.first, last))
 				}
 			}

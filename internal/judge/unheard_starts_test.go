@@ -45,33 +45,36 @@ func (s *session) doubted() map[uint32]bool {
 }
 
 // The model knows each attempt's chips. Launches have several attempts and list their chips in parts, and one that
-// hung may go on after its successor, as earlier releases did. Only its own reports can show that.
+// hung may go on after its successor.
 func TestLostRecordsOnlyWidenDoubtsAndWithoutLossTheyAreExact(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(600) {
+	for seed := range uint64(2000) {
 		random, s, isLossy := rand.New(rand.NewPCG(seed, 2)), newSession(t), seed%2 == 1
 		lost := func() bool { return isLossy && random.IntN(3) == 0 }
 		type start struct {
-			first uint32
-			chips []string
+			first, last uint32
+			chips       []string
 		}
-		var starts []start
-		truth := map[uint32]bool{}
+		var starts []*start
+		truth, ancestors := map[uint32]bool{}, map[uint32][]*pb.Point{}
 		for attempt := uint32(1); attempt <= 8; attempt++ {
 			if attempt == 1 || random.IntN(3) > 0 {
 				chips := []string{"h0w0", "h1w0", fmt.Sprintf("h%dw0", 2+random.IntN(8))}
 				random.Shuffle(3, func(a, b int) { chips[a], chips[b] = chips[b], chips[a] })
-				starts = append(starts, start{attempt, chips})
+				starts = append(starts, &start{attempt, attempt - 1, chips})
 			}
 			by := starts[len(starts)-1]
-			hasWoken := by.first < attempt && lost()
-			if hasWoken {
+			if by.first < attempt && lost() {
 				by = starts[random.IntN(len(starts))]
 			}
-			truth[attempt] = truth[attempt-1] || slices.Contains(by.chips, "h5w0")
-			reports, isMoved := savedIn(attempt, nil), !hasWoken && lost() // A later start reports what it moves aside, without a launch.
+			if by.last > 0 {
+				ancestors[attempt] = append(slices.Clone(ancestors[by.last]), &pb.Point{Attempt: by.last, Step: 10 * by.last})
+			}
+			truth[attempt] = truth[by.last] || slices.Contains(by.chips, "h5w0")
+			by.last = attempt
+			reports, isMoved := savedIn(attempt, nil), lost() // A later start reports what it moves aside, without a launch.
 			for i, ev := range reports {
-				if lost() {
+				if ev.GetReport().Lineage.Ancestors = ancestors[attempt]; lost() {
 					i = 0 // Another host with the first part stands in.
 				}
 				if !isMoved {
@@ -79,7 +82,7 @@ func TestLostRecordsOnlyWidenDoubtsAndWithoutLossTheyAreExact(t *testing.T) {
 					ev.Launch.ChipCount = 3
 				}
 			}
-			if hasWoken || !lost() {
+			if !lost() {
 				s.send(reports...)
 			}
 		}

@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` went blind once its credential had expired](supervise-is-blind-once-its-key-expires.md)
 - [`test-host` passed a host that got updates wrong](test-host-passes-a-host-that-erred-in-updates.md)
 - [The limits of recovery do not fit together](the-limits-of-recovery-do-not-fit-together.md)
+- [The Slurm example waited for ever for a drained node](the-slurm-example-waits-for-a-drained-node.md)
 - [Three ordinary crashes end `supervise`](ordinary-crashes-end-supervise.md)
 - [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
 - [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)

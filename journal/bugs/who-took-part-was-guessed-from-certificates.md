@@ -6,7 +6,7 @@
 
 **Cause.** The judge took every certificate as proof that its attempt's whole list of chips had come, took an attempt without a list for a lost one, and charged a chip with every attempt from its first to its last.
 
-**Fix.** A launch says how many chips it has, and a certificate records the launch that came with it. An attempt is heard only once that list is whole. The checkpoint that a run began from says that no chip took part. A chip is not in doubt for the heard attempts that it sat out. Certificates of earlier releases lack the launch, and still count for the last one before them.
+**Fix.** A launch says how many chips it has, and a certificate records the launch that came with it. An attempt is heard only once that list is whole. The checkpoint that a run began from says that no chip took part. A chip is not in doubt for the heard attempts that it sat out. Numbers that a launch passed over are not its attempts: the model found that, with a job that woke after starts whose lists were lost. Certificates of earlier releases lack the launch, and still count for the last one before them.
 
 **Test.** `internal/judge/unheard_starts_test.go`. Its model knows each attempt's chips: lost records may only widen a doubt, and without loss doubts are exact.
 
