@@ -10,7 +10,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
 - [`check` did not know a host that had trained](check-does-not-know-a-host.md)
 - [`check` passed an accused host that had never called](check-passes-an-accused-host-that-never-called.md)
-- [`check` took nvidia-smi's errors for serials](check-takes-errors-for-serials.md)
 - [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
 - [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
 - [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
