@@ -740,3 +740,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Whether a left turn was whole was guessed](left-turns-were-judged-by-a-guess.md)
 - [A stateful loader in a `zip` lost a batch at each restart](a-stateful-loader-in-a-zip-loses-a-batch.md)
 - [Step logs were deleted that a proof needed](step-logs-are-deleted-that-a-proof-needs.md)
+- [A loop on Accelerate got another state than it meant, or none](accelerate-gets-another-state-than-it-names.md)
+- [Accelerate with DeepSpeed lost its first steps in silence](accelerate-with-deepspeed-loses-its-training.md)
+- [A save into the project's folder moved the run away](a-save-moves-the-run-away.md)
+- [A save within a script's own accumulation was proved clean](a-save-within-an-accumulation-is-proved.md)
+- [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
+- [A conjugate buffer tainted every checkpoint](a-conjugate-buffer-makes-suspects.md)

@@ -144,3 +144,16 @@ def test_a_wrapped_loader_goes_to_other_ranks_only_by_consent(tmp_path):
     assert run(tmp_path, wraps_its_loader, 2, ranks=2).error == ""
     assert "skipped or repeated" in run(tmp_path, wraps_its_loader, 3, ranks=1).error
     assert run(tmp_path, wraps_its_loader, 3, ranks=1, check_data=False).error == ""
+
+
+def has_flagged_buffers(me, count):
+    model, turns = mlp(), torch.polar(torch.ones(4), torch.arange(4.0))
+    model.register_buffer("conjugate", turns.conj())
+    model.register_buffer("negated", turns.clone().conj().imag)
+    me.train(model, count=count)
+
+
+def test_buffers_that_are_only_flagged_as_conjugate_or_negated_are_saved(tmp_path):
+    for count in 2, 4:
+        got = run(tmp_path, has_flagged_buffers, count, ranks=1)
+        assert (got.error, got.recommended, min(got.states)) == ("", count, count - 1)

@@ -3,7 +3,7 @@
 import importlib
 from zipfile import ZipFile
 
-from replayaudit.torch.imports import after_import
+from replayaudit.torch.imports import after_import, wrap_in_place
 
 
 def test_only_the_awaited_module_is_wrapped_if_its_loader_serves_others(tmp_path, monkeypatch):
@@ -14,3 +14,12 @@ def test_only_the_awaited_module_is_wrapped_if_its_loader_serves_others(tmp_path
     wrapped = []
     after_import("zipped_awaited", wrapped.append)
     assert [importlib.import_module("zipped_awaited")] == wrapped
+
+
+def test_a_function_is_wrapped_under_every_name_that_it_has():
+    def add(one, other=2, *, scale=1):
+        return scale * (one + other)
+
+    imported_earlier = add
+    wrap_in_place(add, lambda plain, *args, **kwargs: ("wrapped", plain(*args, **kwargs)))
+    assert (imported_earlier(1), add(1, other=3, scale=2)) == (("wrapped", 3), ("wrapped", 8))

@@ -19,7 +19,7 @@ import os
 import re
 import sys
 from collections import ChainMap
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -28,7 +28,7 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
-from replayaudit.torch.imports import after_import
+from replayaudit.torch.imports import after_import, wrap_in_place
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
@@ -44,6 +44,9 @@ log = logging.getLogger("replayaudit")
 _given: list[dict[str, Any]] = []
 #: The trials that are running. See `unaudited`.
 _trials: list[None] = []
+#: What Transformers' `get_last_checkpoint` has given the script, maybe before `Trainer` was
+#: imported. By such a path a script asks for the newest, and names nothing.
+found_last = set[str | None]()
 
 
 class Adapter(NamedTuple):
@@ -119,6 +122,16 @@ def install(**options: Any) -> None:
     hook = register_optimizer_step_pre_hook(StepWatcher(refuse_unaudited))
     for name, adapter in ADAPTERS.items():
         after_import(name, functools.partial(adapt, adapter))
+    after_import("transformers.trainer_utils", _follow_searches)
+
+
+def _follow_searches(utilities: ModuleType) -> None:
+    def find_last(find: Callable[..., str | None], *args: Any, **kwargs: Any) -> str | None:
+        found_last.add(found := find(*args, **kwargs))
+        return found
+
+    if search := getattr(utilities, "get_last_checkpoint", None):
+        wrap_in_place(search, find_last)
 
 
 @contextlib.contextmanager

@@ -12,6 +12,7 @@ import contextlib
 import functools
 import importlib
 import logging
+import os
 import random
 import re
 import shutil
@@ -46,6 +47,7 @@ from replayaudit.torch.adapters.accelerate_shuffles import Shuffles
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import Plan
@@ -61,6 +63,11 @@ _SHUFFLES = ".shuffles"
 _NO_FOLDER = (
     "the audit needs a folder: give the Accelerator a project_dir, or set REPLAYAUDIT_FOLDER"
 )
+_NO_DEEPSPEED = (
+    "a loop on Accelerate cannot be audited under DeepSpeed. Use FSDP2, Trainer, or DeepSpeed's "
+    "own `initialize`"
+)
+_LOADS_ONCE = "load a state only before the first step, or after the last step and the last save"
 _SAVES_ALONE = "call save_state on every rank, and not only on the first"
 _NO_FORWARD = (
     "each backward pass and update must follow a call of a model that the Accelerator has "
@@ -84,9 +91,13 @@ def install(**options: Any) -> None:
 
     @functools.wraps(prepare)
     def watched(accelerator: Any, *args: Any, **kwargs: Any) -> Any:
+        is_audited = not _has_another_audit()
+        if is_audited and accelerator.distributed_type == "DEEPSPEED":
+            is_audited = False
+            if any(map(_is_an_optimizer, args)):
+                _refuse_deepspeed(options)
         prepared = prepare(accelerator, *args, **kwargs)
-        # DeepSpeed's engine has an adapter of its own.
-        if not (_has_another_audit() or accelerator.distributed_type == "DEEPSPEED"):
+        if is_audited:
             for each in prepared if len(args) > 1 else [prepared]:
                 if isinstance(each, torch.nn.Module | torch.optim.Optimizer):
                     new = AuditedAccelerator(accelerator, options)
@@ -94,6 +105,21 @@ def install(**options: Any) -> None:
         return prepared
 
     base.prepare = watched
+
+
+def _is_an_optimizer(given: Any) -> bool:
+    """A script gives a dummy for one that DeepSpeed's own configuration describes."""
+    dummy = importlib.import_module("accelerate.utils").DummyOptim
+    return isinstance(given, torch.optim.Optimizer | dummy)
+
+
+def _refuse_deepspeed(options: dict[str, Any]) -> None:
+    """DeepSpeed's adapter knows only the engine's part of a state, and may load another one.
+
+    In report-only mode it loads what the script names.
+    """
+    if not is_report_only(adapters.with_defaults(options, "")):
+        raise SetupError(_NO_DEEPSPEED)
 
 
 @internals.hidden_from_dynamo
@@ -131,6 +157,8 @@ class AuditedAccelerator(Framework):
         self._models, self._optimizers = list[Any](), list[Any]()
         self._stage = "not started"  # then "between steps", "gradient" and "update"
         self._loaded_step, self._holds_back, self._has_backward = 0, False, False
+        #: Whether the script has loaded a state since it trained.
+        self._has_its_result = False
         #: PyTorch's random state as it was loaded, until the first step.
         self._loaded_draws: torch.Tensor | None = None
         #: The optimizers that have yet to step in this update.
@@ -180,7 +208,8 @@ class AuditedAccelerator(Framework):
         return listed | _numbered("scaler", map(_STATE, filter(None, [accelerator.scaler])))
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        found = {"rng": read_torch(path / f"random_states_{rank}.pkl")}
+        rng = path / f"random_states_{rank}.pkl"  # A job may come back on more ranks.
+        found = {"rng": read_torch(rng)} if is_there(rng) else {}
         for file in sorted(path.iterdir()):
             if file.name in ("pytorch_model_fsdp_0", "optimizer_0"):
                 found |= read_distributed(file)
@@ -214,7 +243,7 @@ class AuditedAccelerator(Framework):
         return not self._lists_the_model()
 
     def begin_micro_batch(self, *batch: Any) -> None:
-        if self._audits():
+        if self._audits() and not self._has_its_result:
             self._start()
             self._undo_new_iterator()
             self._shuffles.has_trained = True
@@ -227,7 +256,7 @@ class AuditedAccelerator(Framework):
     def backward(self, backward: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         if self._stage != "gradient":
             self._start()
-            self.audit.refuse(_NO_FORWARD)
+            self.audit.refuse(_LOADS_ONCE if self._has_its_result else _NO_FORWARD)
         self._has_backward = True
         backward(*args, **kwargs)
         if self._accelerator.sync_gradients and not self._holds_back:
@@ -254,13 +283,15 @@ class AuditedAccelerator(Framework):
     def load_state(
         self, load: Callable[..., None], input_dir: Any = None, *args: Any, **kwargs: Any
     ) -> None:
-        self.audit.refuse("load a state only once, before the first step" * self._is_started)
         self.audit.refuse(url_among(input_dir=input_dir))
         asked = Path(input_dir).expanduser() if input_dir else self.existing()
+        if self._is_started:
+            self._take_as_result(asked)
+            return load(str(asked) if asked else input_dir, *args, **kwargs)
         path = self.audit.resume_point(asked, newest=not input_dir)
         # Most scripts work out their place in the data from the name that they asked for.
-        if input_dir and asked and not (path and path.name == asked.resolve().name):
-            self.audit.refuse(f"have the script load {path or 'nothing'}, and not {asked}")
+        if input_dir and asked:
+            self.audit.insist_on(asked)
         self.audit.refuse("" if path else "to start again, the script must not load a state")
         load(str(path) if path else input_dir, *args, **kwargs)
         self._loaded_draws = torch.get_rng_state()
@@ -272,7 +303,10 @@ class AuditedAccelerator(Framework):
     def save_state(
         self, save: Callable[..., Any], output_dir: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
-        self._leave_step()
+        if self._has_its_result:
+            self.audit.refuse(_LOADS_ONCE)
+        if not self._holds_unused_gradients():  # Or it is within a step, and gets no grade.
+            self._leave_step()
         if not self.audit.failure and self._saves_alone:
             return save(output_dir, *args, **kwargs)
         path, project = output_dir, self._accelerator.project_configuration
@@ -280,9 +314,15 @@ class AuditedAccelerator(Framework):
             path = Path(project.project_dir, "checkpoints", f"checkpoint_{project.iteration}")
         self.audit.refuse(url_among(output_dir=path))
         sparing = SimpleNamespace(**vars(shutil) | {"rmtree": self._delete_unless_protected})
-        with self.audit.saving(path) as pending, mock.patch.object(_module(), "shutil", sparing):
+        unaware = SimpleNamespace(**vars(os) | {"listdir": _saves_in})
+        patched = mock.patch.multiple(_module(), shutil=sparing, os=unaware)
+        with self.audit.saving(path) as pending, patched:
             if not self.audit.verifying:
                 self._note_epoch(pending)
+                if project.automatic_checkpoint_naming:  # It wants a name that is free.
+                    with contextlib.suppress(OSError):
+                        path.rmdir()
+                    self._accelerator.wait_for_everyone()
                 return save(output_dir, *args, **kwargs)
         project.iteration += 1
         return Path(path)
@@ -418,6 +458,26 @@ class AuditedAccelerator(Framework):
             self._stage, self._has_backward = "between steps", False
             self.audit.end_step()
 
+    def _take_as_result(self, path: Path | None) -> None:
+        """The script ends with an earlier state, such as its best, and may evaluate or export."""
+        self._leave_step()
+        self.audit.refuse(_LOADS_ONCE * (self._stage != "between steps"))
+        if self.audit.verifying:  # Its proof is over, or it has ended too early.
+            self.audit.finish()
+        self.audit.check_update()
+        problem = self.audit.why_not_to_load(path) if path else ""
+        self.audit.refuse(problem and f"the script's last state cannot be loaded: {problem}")
+        self._has_its_result = True
+
+    def _holds_unused_gradients(self) -> bool:
+        """As a script does that counts its own micro-batches. No save has them."""
+        if self._stage != "update" or len(self._to_step) < len(self._optimizers):
+            return False
+        gradients = (each.grad for model in self._models for each in model.parameters())
+        with internals.unwatched():
+            mine = any(local(each).any() for each in gradients if each is not None)
+        return self.audit.any_rank(mine)
+
     def _leave_step(self) -> None:
         """An evaluation in training mode has begun a step too, which has no backward pass."""
         self._start()
@@ -449,3 +509,8 @@ class AuditedAccelerator(Framework):
 
 def _numbered(name: str, values: Iterable[Any]) -> dict[str, Any]:
     return {f"{name}_{at}" if at else name: each for at, each in enumerate(values)}
+
+
+def _saves_in(folder: str) -> list[str]:
+    """Accelerate counts all that lies beside its saves, and needs a number in each name."""
+    return [name for name in os.listdir(folder) if not name.startswith("replayaudit-")]

@@ -26,6 +26,7 @@ from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.imports import wrap_in_place
 from replayaudit.torch.lookback.replayer import Replayer
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state import formats
@@ -48,26 +49,23 @@ def _core(name: str) -> Any:
 def install(**options: Any) -> None:
     """Wraps Megatron-Core's functions for the whole process. `options` go to `FrameworkAudit`."""
     adapter = AuditedLoop(options)
-    for owner, name in (
-        (_core("optimizer"), "get_megatron_optimizer"),
-        (_core("dist_checkpointing"), "load"),
-        (_core("dist_checkpointing"), "save"),
-        (dist, "destroy_process_group"),
-    ):
-        setattr(owner, name, _wrap(getattr(adapter, name), getattr(owner, name)))
-    schedules = vars(_core("pipeline_parallel.schedules"))
-    for name in (f"forward_backward_{each}" for each in _SCHEDULES):
-        schedules[name] = _wrap(adapter.forward_backward, schedules[name])
+    serialization = _core("dist_checkpointing.serialization")
+    schedules = _core("pipeline_parallel.schedules")
+    _wrap(adapter.get_megatron_optimizer, _core("optimizer").get_megatron_optimizer)
+    _wrap(adapter.destroy_process_group, dist.destroy_process_group)
+    for name in "load", "load_plain_tensors", "save":
+        _wrap(getattr(adapter, name), getattr(serialization, name))
+    for name in _SCHEDULES:
+        _wrap(adapter.forward_backward, getattr(schedules, f"forward_backward_{name}"))
 
 
-def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
+def _wrap(wrapper: Callable[..., Any], function: Any) -> None:
     """`wrapper` gets the function, and then all of the call's arguments by name."""
 
-    @functools.wraps(function)
-    def wrapped(*args: Any, **kwargs: Any) -> Any:
-        return wrapper(function, **inspect.signature(function).bind(*args, **kwargs).arguments)
+    def wrapped(plain: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        return wrapper(plain, **inspect.signature(plain).bind(*args, **kwargs).arguments)
 
-    return wrapped
+    wrap_in_place(function, wrapped)
 
 
 class _Finalized:
@@ -104,7 +102,7 @@ class AuditedLoop(Framework):
         #: The step of the checkpoint that the script has loaded, if it has asked for one.
         self._loaded_step: int | None = None
         self._weights_from: list[Any] = []
-        self._started = self._in_step = False
+        self._started = self._in_step = self._only_reads = False
         self._zeroed = True
         self._has_saved, self._may_have_note = False, True
 
@@ -215,7 +213,7 @@ class AuditedLoop(Framework):
         return result
 
     def load(self, load: Callable[..., Any], **call: Any) -> Any:
-        if not self._optimizer:  # such as pretrained weights
+        if not self._optimizer or self._only_reads:  # such as pretrained weights
             self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
         if isinstance(self.audit, Replayer):  # It gets its weights from the log.
@@ -239,6 +237,11 @@ class AuditedLoop(Framework):
         with contextlib.suppress(ValueError):
             self._loaded_step = checkpoint.read_lineage(path or Path()).step
         return loaded
+
+    def load_plain_tensors(self, load: Callable[..., Any], **call: Any) -> Any:
+        """It calls `load`, and resumes nothing."""
+        with mock.patch.object(self, "_only_reads", True):
+            return load(**call)
 
     def save(self, save: Callable[..., Any], **call: Any) -> Any:
         if not self._optimizer:

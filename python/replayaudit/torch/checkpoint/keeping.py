@@ -167,12 +167,25 @@ class Keeper:
         waits = (expected and not self._report_only) or saved.attempt < world.first_attempt
         return world.folder.needs(path, saved, world.lineage, feedback, waits)
 
+    def objection_to(self, path: Path) -> str:
+        """Why nothing can be saved at `path`, or "". The next save there would move all of it."""
+        for own in self._world.folder.path, self._settings.spool, Path.cwd():
+            if own and Path(own).resolve().is_relative_to(path):
+                return (
+                    f"a save into {path} would hold {own}, which must stay where it is. "
+                    f"Save into a folder of its own, such as {path / 'state'}"
+                )
+        inner = [each.path for each in self._good if path in each.path.parents]
+        return f"a save into {path} would hold {inner[0]}; save beside that" if inner else ""
+
     def make_room(self, path: Path, together: bool) -> None:
         """Moves a good checkpoint away from `path`, where the framework is about to write.
 
         Unless all ranks are known to call it `together`, it uses no collective. A rank may then
         come after the move, and reports the new place from memory. Raises OSError if it cannot.
         """
+        if self.objection_to(path):  # No save that has a grade lies there.
+            return
         world, problem = self._world, ""
         remembered = [each for each in self._good if each.path == path]
         if together:

@@ -72,7 +72,7 @@ def choose(
         given = _given(settings)
         return None if given == FROM_SCRATCH else where_saved(Path(given)), Use.NAMED
     if settings.report_only:
-        whole = asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
+        whole = asked and Path(foreign.as_rank_0_sees(world, lambda: last_whole(world, asked)))
         return whole, Use.NAMED
     path, problem, is_named = foreign.as_rank_0_sees(
         world, lambda: _look_up(world, settings, asked, newest, origin)
@@ -101,7 +101,7 @@ def _saved_since_the_order(
         rules = settings
         if settings.report_only:  # As without an order, it goes on whatever the grade.
             rules = replace(settings, accept_doubtful=True)
-            for last in filter(None, (_newest_in(world), asked and _last_whole(world, asked))):
+            for last in filter(None, (_newest_in(world), asked and last_whole(world, asked))):
                 if (saved := own_lineage(world, Path(last))) and saved.attempt > before:
                     return str(last), ""
         path, problem, _ = _look_up(world, rules, None, True, origin)
@@ -128,7 +128,7 @@ def unfinished_save(world: World, path: Path, step: int) -> Lineage | None:
     def look() -> str:
         points = [each for each in _points(world) if each[1] == step]
         with contextlib.suppress(ValueError):
-            if points and _has_failed(world, path) and not ownership.is_audited(path):
+            if points and has_failed(world, path) and not ownership.is_audited(path):
                 name = world.folder.checkpoint_path(*points[-1]).name
                 return StepLog.read(world.folder.path, name, 0).lineage.SerializeToString().hex()
         return ""
@@ -137,10 +137,10 @@ def unfinished_save(world: World, path: Path, step: int) -> Lineage | None:
     return Lineage.FromString(bytes.fromhex(seen)) if seen else None
 
 
-def _last_whole(world: World, asked: Path) -> str:
+def last_whole(world: World, asked: Path) -> str:
     """A folder's place, if it was moved aside for a save that was never finished."""
     copies = {}
-    if is_folder(asked) and _has_failed(world, asked) and not ownership.is_audited(asked):
+    if is_folder(asked) and has_failed(world, asked) and not ownership.is_audited(asked):
         for folder in files_in(asked.parent / keeping.PREVIOUS, "step-*"):
             if own := own_lineage(world, folder / asked.name):
                 copies[own.attempt, own.step] = folder / asked.name
@@ -148,7 +148,7 @@ def _last_whole(world: World, asked: Path) -> str:
     return str(copies.get(max(saved, default=(0, 0)), asked))
 
 
-def _has_failed(world: World, path: Path) -> bool:
+def has_failed(world: World, path: Path) -> bool:
     notes = files_in(world.folder.path / "failed-saves", "attempt-*")
     return any(read_file(each) == os.fsencode(str(path.resolve())) for each in notes)
 
@@ -222,7 +222,7 @@ def make_way(world: World, path: Path) -> bool:
     elif own and own.grade == Grade.tainted:
         worthless = OFFERED in os.environ
     else:
-        worthless = own is not None or _has_failed(world, path)
+        worthless = own is not None or has_failed(world, path)
     if worthless:
         aside = path.with_name(f"replayaudit-unfinished-{os.urandom(4).hex()}")
         aside.mkdir(0o700)
@@ -282,11 +282,11 @@ def _look_up(
         newest = _is_newest(world, own)
     elif asked and newest is None:
         began_there = asked in (world.folder.origin() or ())
-        newest = began_there or _has_failed(world, asked) or not is_there(asked)
+        newest = began_there or has_failed(world, asked) or not is_there(asked)
     if asked and not (newest or supervised):
         return str(asked), "", True
     if not (last := _last_untainted(world)):
-        if asked and _has_failed(world, asked):
+        if asked and has_failed(world, asked):
             asked = own = None
         if own and not origin:
             return "", f"{asked} is tainted, and none is older. {HOW}", False
@@ -380,7 +380,7 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
 def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> Path | None:
     """The checkpoint that an unbroken job would be going on from, if nothing is held against it."""
     path = outage.last_checkpoint(world, settings)
-    path = Path(_last_whole(world, path)) if path else None
+    path = Path(last_whole(world, path)) if path else None
     if not (path and (own := own_lineage(world, path)) and own.step and foreign.is_sound(path)):
         return None
     if own.grade < min(map(Grade.Value, grades)) or world.folder.former_run(own.attempt):

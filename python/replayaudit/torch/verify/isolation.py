@@ -12,14 +12,16 @@ from replayaudit.record.files import entries_in, files_in, stat_of
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.history import private_files
-from replayaudit.torch.history.proof_folder import ORDER, clean_copies, ordered_for
-from replayaudit.torch.history.step_log import unproved
+from replayaudit.torch.history.proof_folder import ORDER, OWN_FILES, clean_copies, ordered_for
+from replayaudit.torch.history.step_log import FRAMEWORK, unproved
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import VERIFY_ONLY
 from replayaudit.torch.replay.for_verifiers import INPUTS
 
 #: `replayaudit look-back` sets this in place of REPLAYAUDIT_VERIFY, to its replayers' folder.
 LOOK_BACK = "REPLAYAUDIT_LOOK_BACK"
+#: The adapters whose scripts look for their newest save, and can be given no other.
+_NAME_THEIR_SAVES = ("AuditedAccelerator",)
 
 
 def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
@@ -100,14 +102,18 @@ def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
     folder, name = (named := to_prove(target)).parent, named.name
     starts = clean_copies(folder / name)
     logs = [step_log for _, step_log in unproved(folder, name, 0, starts)]
-    if not logs or logs[-1].previous in starts:
+    start = starts.get(logs[-1].previous) if logs else None
+    if not logs or (start and logs[-1].setup.get(FRAMEWORK) not in _NAME_THEIR_SAVES):
         return folder, None
-    # The proof begins at step 0, so there must be nothing to resume from.
+    # There must be nothing to resume from but the proof's start, if that is not step 0.
     # The run touches its other notes as it goes, but never the attempts' files.
     attempts = (each for each in entries_in(folder / "attempts") if each.name.isdigit())
     began = min(each.modified_s for each in (stat_of(folder / "key"), *attempts))
     older = (each for each in target.parent.iterdir() if _mtime(each) < began)
     shown: list[Path] = [*files_in(folder / INPUTS), *older]
+    if start:
+        shown += (each for each in target.parent.iterdir() if each.is_file())
+        shown += (each for each in files_in(folder / start) if each.name not in OWN_FILES)
     return folder, list({each.name: each for each in shown}.values())
 
 
