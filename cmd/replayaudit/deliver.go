@@ -197,6 +197,11 @@ func (d deliverer) choose(ctx context.Context, folder string, quick bool) (*api.
 		}
 		return answer, err
 	}
+	all, err := listCheckpoints(ctx, d.q, d.run, mostListed)
+	if err != nil {
+		return nil, nil, err
+	}
+	d.q.listed = all.Checkpoints
 	chosen, err := offer(pb.Grade_clean)
 	last := chosen
 	if err == nil && !(chosen.Available && d.q.atStep != nil && chosen.Step == *d.q.atStep) {
@@ -232,12 +237,13 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 	const see = "'replayaudit checkpoints' lists the run's, with their grades"
 	if step := d.q.atStep; step != nil {
 		if !last.Available || last.Step != *step {
-			return fmt.Errorf("no checkpoint of step %d is usable and in no doubt; %s", *step, see)
+			return fmt.Errorf("no checkpoint of step %d is usable and in no doubt, unless the run has given it up; %s", *step, see)
 		}
 		return nil
 	}
 	later, err := client.CheckpointsAfter(folder, client.Point{Attempt: last.Attempt, Step: last.Step})
-	later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= last.Step })
+	newest, other := d.q.listed.newest(), d.q.listed.laterThan(last.Attempt, last.Step, last.State)
+	later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= last.Step && p.Attempt <= newest.GetAttempt() })
 	why := ""
 	switch doubt := client.DoubtAhead(last); {
 	case err != nil:
@@ -258,7 +264,9 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 		why = "the job has not said that it has ended"
 	case !run.Activity.Finished:
 		why = "the job stopped without saying that training is complete, as after a fault, a signal or an exit"
-	case run.Step > last.Step:
+	case other != nil:
+		why = fmt.Sprintf("the run has since come to %s, which is not on offer", describeStep(other))
+	case run.Step != last.Step:
 		why = fmt.Sprintf("the job came to step %d, and no checkpoint of that is on offer", run.Step)
 	case len(later) > 0:
 		why = fmt.Sprintf("the run's folder has a checkpoint of step %d, which is not on offer", later[len(later)-1].Step)
@@ -271,15 +279,17 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 		describeStep(last), why, last.Step)
 }
 
-// newestClean is the service's, but passes over the checkpoints after q.atStep, if that is set.
+// newestClean is the service's, but passes over the checkpoints after q.atStep, if that is set, and
+// those of that step that the run has given up for others.
 func (q *query) newestClean(ctx context.Context, request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	for {
 		answer, err := ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
-		if err != nil || q.atStep == nil || !answer.Available || answer.Step <= *q.atStep {
+		if err != nil || q.atStep == nil || !answer.Available || answer.Step < *q.atStep ||
+			answer.Step == *q.atStep && !q.listed.replaced(answer.Attempt, answer.Step, answer.State) {
 			return answer, err
 		}
 		id := checkpoint.ID(&pb.Checkpoint{Path: answer.Path, Files: answer.Files})
-		if request.Unusable = append(request.Unusable, &api.FileCheck{Id: id, Problem: "it is of a later step"}); len(request.Unusable) >= api.MaxUnusable {
+		if request.Unusable = append(request.Unusable, &api.FileCheck{Id: id, Problem: "it is of a later step, or was given up"}); len(request.Unusable) >= api.MaxUnusable {
 			return nil, fmt.Errorf("more than %d checkpoints follow step %d", api.MaxUnusable, *q.atStep)
 		}
 	}

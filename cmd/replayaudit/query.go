@@ -75,6 +75,7 @@ type query struct {
 	access     *embedded.Access
 	// atStep, if set, is the last step whose checkpoint is wanted.
 	atStep *uint32
+	listed branches
 }
 
 // addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the

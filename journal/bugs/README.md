@@ -746,3 +746,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A save within a script's own accumulation was proved clean](a-save-within-an-accumulation-is-proved.md)
 - [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
 - [A conjugate buffer tainted every checkpoint](a-conjugate-buffer-makes-suspects.md)
+- [`deliver` gave a branch that the run had given up](deliver-gives-a-branch-that-was-given-up.md)
