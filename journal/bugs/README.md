@@ -747,3 +747,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
 - [A conjugate buffer tainted every checkpoint](a-conjugate-buffer-makes-suspects.md)
 - [`deliver` gave a branch that the run had given up](deliver-gives-a-branch-that-was-given-up.md)
+- [A restart after the end of training had other weights](a-restart-after-the-end-has-other-weights.md)
+- [`supervise` swapped a checkpoint that a script went back to](supervise-swaps-a-checkpoint-that-a-script-goes-back-to.md)
+- [Nobody compared Lightning's average of the weights](nobody-compares-lightnings-average.md)

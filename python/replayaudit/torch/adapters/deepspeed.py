@@ -19,9 +19,11 @@ import torch
 from torch import nn
 
 from replayaudit.paths import url_among
-from replayaudit.record.files import files_in, write_file
+from replayaudit.record.files import files_in, same_place, write_file
+from replayaudit.record.folder import RunFolder
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
+from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
@@ -39,6 +41,8 @@ _WHICH_RUN = (
     "an earlier job loaded from {} too, and saved in another folder. For a new experiment, set "
     "REPLAYAUDIT_FOLDER to a folder of its own. To go on with the earlier one, set it to {}"
 )
+#: The arguments of `load_checkpoint` that leave nothing out.
+_FOR_ALL_LOADS = "load_module_strict", "custom_load_fn"
 #: The classes in DeepSpeed's checkpoints, by module.
 _SAVED = {
     "deepspeed.runtime.fp16.loss_scaler": ("LossScaler", "DynamicLossScaler", "LossScaleConfig"),
@@ -208,12 +212,21 @@ class AuditedEngine(Framework):
         path = self.audit.resume_point(asked and Path(load_dir) / asked, tag is None)
         self.audit.refuse(f"load_universal needs {latest}" * (universal and not (asked or path)))
         loaded: Any = None, None
+        if path and asked and self._has_left_its_base(Path(load_dir) / asked, path):
+            call = inspect.signature(load).bind(load_dir, tag, *args, **kwargs).arguments
+            args, kwargs = (), {name: each for name, each in call.items() if name in _FOR_ALL_LOADS}
         if path:  # What the run itself has saved is in the ordinary format.
             universal = universal and not files_in(path, "*zero_pp_rank_*_optim_states.pt")
             with mock.patch.object(self._engine, "load_universal_checkpoint", lambda: universal):
                 loaded = load(str(path.parent), path.name, *args, **kwargs)
         self.start()
         return loaded
+
+    def _has_left_its_base(self, asked: Path, path: Path) -> bool:
+        """What the script leaves out of its base, a restart must not leave out of its own save."""
+        origin = RunFolder(self._folder).origin()
+        is_own = path.resolve() != asked.resolve() and ownership.is_audited(path)
+        return bool(origin and same_place(origin[1], asked) and is_own)
 
     def save_checkpoint(
         self, save: Callable[..., Any], save_dir: Any, tag: Any = None, *args: Any, **kwargs: Any

@@ -22,9 +22,11 @@ from replayaudit.record.files import (
     files_in,
     is_folder,
     is_there,
+    make_folder,
     name_within,
     read_file,
     same_place,
+    write_file,
 )
 from replayaudit.record.folder import led_to, where_saved
 from replayaudit.settings import ACCEPT_DOUBTFUL, DISCARDED, FROM_SCRATCH, OFFERED
@@ -38,6 +40,8 @@ from replayaudit.torch.screen.levels import level_of
 from replayaudit.torch.settings import TorchSettings
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
+#: In a run's folder: for each save that a script has asked for, the last attempt to save till then.
+_NAMED = "asked-for"
 _GRADES = "clean", "screened", "sampled"
 
 log = logging.getLogger("replayaudit")
@@ -283,6 +287,8 @@ def _look_up(
     elif asked and newest is None:
         began_there = asked in (world.folder.origin() or ())
         newest = began_there or has_failed(world, asked) or not is_there(asked)
+    # The newest is noted too, since a script may go on naming it.
+    is_new_name = bool(own and _is_unused(world, own) and not newest)
     if asked and not (newest or supervised):
         return str(asked), "", True
     if not (last := _last_untainted(world)):
@@ -296,7 +302,32 @@ def _look_up(
     if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
     path, problem = _ask(world, settings, _acceptable(settings, last))
+    offered = own_lineage(world, Path(path)) if path and is_new_name else None
+    if own and offered and own.step < offered.step and led_to(own, offered):
+        return str(asked), "", True  # The script goes back on purpose, which no restart does.
     return "" if resharding.is_anothers_start(world, Path(path)) else path, problem, False
+
+
+def begin_notes_on_names(world: World) -> None:
+    """A framework's rank 0 calls it once it has chosen."""
+    with contextlib.suppress(OSError):
+        make_folder(world.folder.path / _NAMED)
+
+
+def _is_unused(world: World, own: Lineage) -> bool:
+    """Whether the run has saved nothing since a script first named that checkpoint of its own.
+
+    After that the name is stale: it is still in the script, and `supervise` must override it.
+    """
+    notes, last = world.folder.path / _NAMED, last_attempt(world)
+    note = notes / f"attempt-{own.attempt}-step-{own.step}"
+    with contextlib.suppress(OSError, ValueError):
+        if not is_there(note):  # An earlier release kept no notes, so its script may have named it.
+            since = last * is_there(notes)
+            make_folder(notes)
+            write_file(note, b"%d" % since)
+        return int(read_file(note)) == last
+    return False
 
 
 def _points(world: World) -> list[tuple[int, int]]:

@@ -1,0 +1,82 @@
+"""A restart after the end of training ends as the unbroken job did, and keeps its schedule."""
+
+import json
+
+import pytest
+import torch
+
+from replayaudit.settings import OFFERED
+from tests.frameworks import test_deepspeed_restarts as deepspeed
+from tests.frameworks.test_lightning import SCRIPT
+from tests.support.framework_jobs import Job, edited
+from tests.torch import test_trainer_epochs as trainer
+
+RESTART = {"REPLAYAUDIT_RESUME": "recommended"}
+STOPS = "EarlyStopping('loss', min_delta=9.0, patience=1)"
+AVERAGES = "EMAWeightAveraging(decay=0.5)"
+
+
+def fit_with(tmp_path, service, callback, ranks=1, **more):
+    edits = {"max_epochs=4,": f"max_epochs=3, limit_train_batches=2, callbacks=[{callback}],"}
+    edits["import torch\n"] = "import torch\nfrom lightning.pytorch.callbacks import *\n"
+    return Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | more), ranks=ranks)
+
+
+@pytest.mark.parametrize("callback", [STOPS, AVERAGES])
+def test_lightning_exports_the_same_weights_after_a_restart_at_its_end(tmp_path, service, callback):
+    job, ends = fit_with(tmp_path, service, callback), []
+    for _ in range(2):
+        assert job.train(tmp_path / "out", **RESTART)[0].error == ""
+        ends.append(torch.load(tmp_path / "out/weights.pt"))
+    torch.testing.assert_close(*ends, rtol=0, atol=0)
+
+
+def test_an_average_that_is_wrong_on_rank_0_taints_lightnings_checkpoint(tmp_path, service):
+    errs = """class Errs(Callback):
+    def on_train_batch_end(self, trainer, *_):
+        if trainer.is_global_zero and trainer.global_step == 3:
+            next(trainer.callbacks[0]._average_model.parameters()).data.add_(1)
+
+
+lightning.seed_everything"""
+    callbacks = f"{AVERAGES}, Errs(), ModelCheckpoint(save_top_k=-1)"
+    job = fit_with(tmp_path, service, callbacks, 2, **{"lightning.seed_everything": errs})
+    job.train(tmp_path / "out")
+    assert [job.grades[name] for name in sorted(job.grades)] == ["screened", "screened", "tainted"]
+
+
+def test_supervise_overrides_a_name_only_once_the_run_has_gone_on_from_it(tmp_path, service):
+    edits = {"shuffle=True))": "shuffle=True), ckpt_path=os.environ.get('NAMED'))"}
+    saver = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1)"
+    job, out = fit_with(tmp_path, service, saver, **edits), tmp_path / "out"
+    job.train(out)
+    for _ in range(2):
+        assert job.train(out, NAMED=str(out / "step=1.ckpt"), **{OFFERED: ""})[0].error == ""
+        assert sorted(each.name for each in out.glob("*-v*.ckpt")) == [
+            "step=2-v1.ckpt",
+            "step=3-v1.ckpt",
+        ]
+
+
+def test_trainer_takes_no_step_after_its_early_stop(tmp_path, service):
+    job = Job(tmp_path, service, edited(trainer.EXAMPLES / "trainer.py", tmp_path, trainer.EDITS))
+    stops = "trainer.add_callback(__import__('transformers').EarlyStoppingCallback(1, 9.0))"
+    trainer.with_lines(job, f"{stops}\ntrainer.train()")
+    job.ranks = 2
+    given = {"save_strategy": "epoch", "metric_for_best_model": "loss", "max_steps": 8}
+    for _ in range(2):
+        assert trainer.train(job, given, **RESTART) == ""
+        assert job.grades.keys() == {"checkpoint-3", "checkpoint-6"}
+
+
+def test_deepspeed_leaves_the_schedule_out_only_of_its_base(tmp_path, service):
+    steps = {"2 * STEPS": "int(os.environ['BATCHES'])"}
+    job = deepspeed.job_with(tmp_path, service, steps)
+    job.train(tmp_path / "base", 1, audited=False, BATCHES="2")
+    asks = json.dumps({"load_dir": str(tmp_path / "base"), "load_lr_scheduler_states": False})
+    job.train(tmp_path / "plain", 1, audited=False, BATCHES="8", ASKS=asks)
+    job.env["REPLAYAUDIT_FOLDER"] = str(tmp_path / "audit")
+    for batches in "4", "8":
+        assert job.train(tmp_path / "out", 1, BATCHES=batches, ASKS=asks)[0].error == ""
+    assert (tmp_path / "began").read_text() == "2"
+    assert len({(tmp_path / each / "losses.json").read_text() for each in ("plain", "out")}) == 1
