@@ -59,9 +59,6 @@ func main() {
 		}
 		ctx, stop = signal.NotifyContext(ctx, endings...)
 	}
-	if real, err := syscall.Getwd(); err == nil { // Go would resolve ".." by the shell's $PWD, which may lead through a link.
-		os.Setenv("PWD", real)
-	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
