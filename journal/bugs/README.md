@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A case with several suspects outlasted the repair](a-case-with-several-suspects-outlasts-the-repair.md)
 - [A change of service dropped some marks](a-change-of-service-drops-some-marks.md)
 - [A change of weights before the gradient was counted to the step before](a-change-before-the-gradient-counts-to-the-step-before.md)
+- [A changed constant sent a healthy run back](a-changed-constant-sends-a-healthy-run-back.md)
 - [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](a-weight-that-state-dict-leaves-out.md)
 - [A changed hook heard of no standing verdict](changed-hook-hears-of-no-standing-verdict.md)
 - [A checkpoint could make the unpickler follow any pointer](the-unpicklers-allow-list-is-not-memory-safe.md)

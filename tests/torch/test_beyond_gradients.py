@@ -3,8 +3,11 @@ read was logged."""
 
 import argparse
 import collections
+import functools
+import importlib
 import os
 import statistics
+import sys
 import time
 
 import numpy as np
@@ -136,6 +139,9 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         "a scheduler": lambda: 6 + schedule.last_epoch,
         "the environment": lambda: int(os.environ["LIMIT"]),
         "a function": lambda: function(),
+        "a partial": lambda: bound(),
+        "a default": lambda: bound(),
+        "a module's partial": lambda: model.module.bound(),
         "a hook": lambda: None,
         "a file": lambda: int(np.loadtxt(path)),
         "a library": lambda: statistics.limit,
@@ -149,6 +155,9 @@ def reads_a_limit(me, _, kept_in, steps=STEPS):
         limit = settings["limit"][0] = options.limit = 6 + done // 4
         tensor.fill_(limit)
         statistics.limit = limit
+        bound = (lambda n=limit: n) if kept_in == "a default" else functools.partial(int, limit)
+        if kept_in == "a module's partial":
+            model.module.bound = bound
         if kept_in == "a file":
             path.write_text(str(limit))
         os.environ["LIMIT"], function = str(limit), (six, seven)[done // 4]
@@ -174,11 +183,38 @@ def test_a_variable_that_a_restarted_job_never_changes_has_that_jobs_value(tmp_p
 
 
 @pytest.mark.parametrize(
-    "kept_in", ["a scheduler", "the environment", "a function", "a hook", "a file", "a library"]
+    "kept_in",
+    [
+        *("a scheduler", "the environment", "a function", "a hook", "a file", "a library"),
+        *("a partial", "a default", "a module's partial"),
+    ],
 )
 def test_a_step_that_reads_what_the_log_lacks_is_not_called_wrong(tmp_path, kept_in):
     found = looked_back(tmp_path, reads_a_limit, kept_in)
     assert found.pop(6).startswith("its replay differs, but the log lacks")
+    assert set(found.values()) == {"matches"}
+
+
+def imports_its_limit(me, folder):
+    sys.path.insert(0, str(folder))
+    sys.dont_write_bytecode = True
+    limited = importlib.import_module("limited")
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for done, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED)):
+        rows = rows if (done, me.rank) == (5, 1) else rows[:6]
+        me.gradient(lambda rows: model(limited.Cut.of(rows)).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_step_is_not_called_wrong_once_a_module_of_the_script_has_been_edited(tmp_path):
+    code = "class Cut:\n    @staticmethod\n    def of(rows): return rows[:{}]"
+    (tmp_path / "limited.py").write_text(code.format(6))
+    assert not run(tmp_path, imports_its_limit, tmp_path).error
+    (tmp_path / "limited.py").write_text(code.format(7))
+    found = findings(replay(tmp_path, tmp_path, script=imports_its_limit))
+    assert "differ in the code of limited" in found.pop(6)
     assert set(found.values()) == {"matches"}
 
 

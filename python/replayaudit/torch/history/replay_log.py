@@ -32,7 +32,7 @@ from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, Af
 from replayaudit.torch.capture.leftovers import Place, Value
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
-from replayaudit.torch.history import log_choice, log_files, set_up
+from replayaudit.torch.history import log_choice, log_files, script_code, set_up
 from replayaudit.torch.history.between_steps import KEY, BetweenSteps, Work
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.loans import Loan
@@ -419,7 +419,7 @@ class ReplayLog:
             layout=weights.layout,
             width=weights.packed_width,
             has_own_sums=weights.has_own_sums,
-            setup=self._setup,
+            setup=self._setup | script_code.digests(),
             threads=torch.get_num_threads(),
             local_ranks=os.environ.get("LOCAL_WORLD_SIZE", ""),
             collectives=set_up.packed(),

@@ -12,6 +12,7 @@ from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from enum import Enum
+from functools import partial
 from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -238,10 +239,25 @@ def _label(value: Any) -> str:
     if isinstance(value, Enum):
         return value.name
     if isinstance(value, FunctionType | MethodType):
-        return name_of(value)
+        named = getattr(value, "__kwdefaults__", None) or {}
+        return name_of(value) + _bound(*getattr(value, "__defaults__", None) or (), **named)
+    if isinstance(value, partial):
+        return _label(value.func) + _bound(*value.args, **value.keywords)
     if isinstance(value, BuiltinFunctionType | type):
         return value.__name__
     return str(value) if isinstance(value, torch.dtype | range | slice) else ""
+
+
+def _bound(*args: Any, **kwargs: Any) -> str:
+    """The constants that a function carries. The loop may make it anew with others."""
+
+    def text(value: Any) -> str:
+        if type(value) in (tuple, list):
+            return f"[{_bound(*value[:MAX_ITEMS])}]"
+        is_plain = type(value) in NUMBERS or isinstance(value, np.generic)
+        return repr(value) if is_plain else _label(value) if type(value) is partial else ""
+
+    return "".join(f" {each}" for each in map(text, (*args, *kwargs.values())) if each)
 
 
 def is_record(value: Any) -> bool:

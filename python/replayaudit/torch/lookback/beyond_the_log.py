@@ -152,6 +152,8 @@ def unlogged_read(
     if unlike := next(filterfalse(is_as_logged, [*found, *logged]), ""):
         return f"the variable {unlike.partition(' ')[2]}"
     for prefix, module in state.named_modules:
+        if bound := [name for name, each in vars(module).items() if _has_numbers_bound(each)]:
+            return f"{prefix}{bound[0]}"  # Only a variable's are logged.
         names = vars(module).keys() - OF_EVERY_MODULE if is_plain_object(module) else set()
         for name, value in ((name, vars(module)[name]) for name in sorted(names)):
             if name in _LIGHTNINGS:
@@ -161,6 +163,11 @@ def unlogged_read(
             if not is_whole:
                 return f"{prefix}{name}"
     return (name := snapshot.names_any(_OUTSIDE)) and f"what `{name}` gave"
+
+
+def _has_numbers_bound(value: Any) -> bool:
+    bound = (*value.args, *value.keywords.values()) if isinstance(value, partial) else ()
+    return any(type(each) in (int, float) for each in bound)
 
 
 def uncompared_write(

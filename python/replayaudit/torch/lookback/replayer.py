@@ -27,7 +27,7 @@ from replayaudit.group.world import World
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.history import scores, set_up
+from replayaudit.torch.history import scores, script_code, set_up
 from replayaudit.torch.history.replay_log import FRAMEWORKS, NO_FUNCTION, OTHER_FRAMEWORK
 from replayaudit.torch.lookback.posing import Pose, pose
 from replayaudit.torch.lookback.repeating import Repeater
@@ -168,7 +168,7 @@ class Replayer:
 
     def end_gradient(self) -> NoReturn:
         self._is_working = True
-        self._tasks.work(self._repeater, self._setup)
+        self._tasks.work(self._repeater, self._setup | script_code.digests())
         raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
     def saving(self, path: Path | str) -> contextlib.AbstractContextManager[Any]:

@@ -118,11 +118,15 @@ class Tasks:
                 break
         if controls and matches and not self._is_trusted:
             raise RanOtherwiseError(f"this replayer cannot repeat step {step} of any other host")
-        if not (matches or (controls and self._is_trusted)):
+        if not matches:  # A control's data may not reach the code that differs.
             with self._team.agreeing():
                 heading = log.heading(self._team.ranks[self._team.seat])
-                if unlike := preflight.difference(setup, heading["setup"], "the job"):
-                    raise RanOtherwiseError(f"this replayer cannot repeat the job: {unlike}")
+                theirs, is_controlled = dict(heading["setup"]), controls and self._is_trusted
+                if is_controlled:  # It has shown that the audit's own checks change no bit.
+                    theirs.pop("the level", None)
+                if unlike := preflight.difference(setup, theirs, "the job"):
+                    kind = UnmatchedError if is_controlled else RanOtherwiseError
+                    raise kind(f"this replayer cannot repeat the job: {unlike}")
         result.compared_all_it_left = matches and not found.beyond_the_log
         result.logged_all_it_read = not (matches or found.beyond_the_log)
         result.problem = _text(found.beyond_the_log)
