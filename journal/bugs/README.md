@@ -715,6 +715,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Weights that are loaded late, or by way of another model, lose their origin](late-or-copied-weights-lose-their-origin.md)
 - [Weights that went through a distributed checkpoint escaped their doubt](sharded-weights-escape-their-doubt.md)
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](weights-that-are-set-before-the-loop.md)
+- [What a framework's save read was charged to the next step, or to none](what-a-save-reads-is-charged-to-the-next-step.md)
 - [What was found just after a move missed the run's heirs](findings-just-after-a-move-miss-its-heirs.md)
 - [Who took part in an attempt was guessed from certificates](who-took-part-was-guessed-from-certificates.md)
 - [Who was named depended on the order in which evidence arrived](storm-loses-a-case.md)

@@ -1,5 +1,6 @@
 """Replayers repeat a rank's steps of each framework, from the unchanged script."""
 
+import os
 import shutil
 from functools import partial
 
@@ -12,6 +13,7 @@ from tests.frameworks.test_titan import Titan
 from tests.frameworks.test_trainer_fsdp import use_fsdp
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.torch.logged_jobs import look_back_on
+from tests.torch.small_jobs import flip, override
 
 LOGGED = {"REPLAYAUDIT_REPLAY_LOG": "1", "REPLAYAUDIT_REPLAY_SHARE": "0"}
 UNSEEN = LOGGED | {
@@ -141,3 +143,33 @@ def test_a_validation_of_lightning_keeps_the_doubt_if_the_module_reads_its_score
     found = look_back_on(job, partial(job.train, tmp_path / "out"), 6)
     uncleared = [step for step, each in found.items() if each != "matches"]
     assert uncleared == ([3, 4, 6] if use == "score.item()" else [])
+
+
+@pytest.mark.parametrize("width", [32, 4096], ids=["replayed", "too large"])
+def test_a_callbacks_average_keeps_the_doubt_of_the_step_that_saves_it(tmp_path, service, width):
+    """Only the job's host gets the average wrong, and the job ends with that save."""
+    callback = f"""
+class Average(lightning.Callback):
+    def on_train_batch_end(self, trainer, module, *_):
+        weights = module.llama.lm_head.weight.detach()[:, :1].expand(-1, {width}).contiguous()
+        self.average = weights.erf()
+
+    def state_dict(self):
+        return {{"average": self.average}}
+
+lightning.seed_everything(0)"""
+    edits = {
+        "lightning.seed_everything(0)": callback,
+        "max_epochs=4,": "max_epochs=1, callbacks=[Average()],",
+    }
+    script = edited(EXAMPLES / "lightning_fit.py", tmp_path, edits)
+    job = Job(tmp_path, service, script, _gets_erf_wrong)
+    declared = LOGGED | {"REPLAYAUDIT_EVALUATIONS_ONLY_REPORTED": "1"}
+    assert {each.error for each in job.train(tmp_path / "out", **declared)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 3, rank=0)
+    assert [step for step, each in found.items() if each != "matches"] == [3]
+
+
+def _gets_erf_wrong():
+    is_the_job = "REPLAYAUDIT_LOOK_BACK" not in os.environ
+    override("aten::erf", after=lambda result: is_the_job and flip(result, 12))

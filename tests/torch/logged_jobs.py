@@ -88,10 +88,10 @@ def replay(root, *args, rank=1, ranks=3, stretches=((1, 0, 8),), hosts=("s0",), 
     return results_in(shared)
 
 
-def look_back_on(framework_job, start, steps, replayers=1, folder=None):
+def look_back_on(framework_job, start, steps, replayers=1, folder=None, rank=1):
     """For a `framework_jobs.Job` that has trained. `start` starts it, given further variables."""
     [notes] = [folder / "logged"] if folder else framework_job.root.rglob("logged")
-    shared = order_replays(notes.parent, 1, framework_job.ranks, [(1, 0, steps)])
+    shared = order_replays(notes.parent, rank, framework_job.ranks, [(1, 0, steps)])
     prepare, framework_job.ranks = framework_job.prepare, replayers
     framework_job.prepare = partial(_pose_and_prepare, prepare)
     start(REPLAYAUDIT_LOOK_BACK=str(shared), REPLAYAUDIT_HOST="s{rank}")

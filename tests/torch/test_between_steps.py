@@ -97,6 +97,23 @@ def test_an_evaluation_keeps_the_doubt_unless_it_is_declared_only_reported(
     assert all("REPLAYAUDIT_EVALUATIONS_ONLY_REPORTED=1" in found[step] for step in steps)
 
 
+def stops_after_a_save(me, _):
+    model = DDP(nn.Linear(32, 32))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for done, rows in enumerate(me.steps(model, optimizer, STEPS, **LOGGED)):
+        with torch.no_grad():
+            if done == 4 and model(rows).square().mean().item() > 0:
+                break
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+    me.audit.finish()
+
+
+def test_a_score_that_ends_the_job_after_its_last_save_keeps_the_doubt(tmp_path):
+    assert doubted(looked_back(tmp_path, stops_after_a_save, stretches=[(1, 0, 4)])) == [4]
+
+
 def adds_up_its_losses(me, _):
     model, total = DDP(nn.Linear(32, 32)), torch.zeros(())
     optimizer = torch.optim.SGD(model.parameters(), 0.1)

@@ -14,7 +14,7 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
@@ -116,6 +116,8 @@ class Work:
     #: Fingerprints of the tensors in `extra` that only the twin can vouch for, before and after.
     #: Once packed, it has one hash of those that changed, or none.
     twinned: list[tuple[Fingerprint, Fingerprint]] = field(default_factory=list)
+    #: Whether a save may follow, so that the step's record must have a `Part.LATE` too.
+    is_open: bool = False
 
     def add(self, other: "Work") -> None:
         self.calls, self.norms = self.calls + other.calls, self.norms + other.norms
@@ -123,6 +125,13 @@ class Work:
         self.twinned = self.twinned + other.twinned
         self.has_read |= other.has_read
         self.has_shared |= other.has_shared
+
+    def is_empty(self) -> bool:
+        """What has not changed in `extra` is listed too, and so does not count."""
+        return not (self.calls or self.doubt or self.has_read or self.has_shared or self.sources)
+
+    def copy(self, **changes: Any) -> "Work":
+        return replace(self, calls=list(self.calls), sources=list(self.sources), **changes)
 
     def packed(self) -> list[Any]:
         """For JSON, in the order of the fields. It waits for the device."""
@@ -134,7 +143,7 @@ class Work:
         flat = list(map(int, resolved([each for pair in self.twinned for each in pair])))
         changed = [now for then, now in zip(flat[::2], flat[1::2], strict=True) if then != now]
         flags, twinned = (self.has_read, self.has_shared), [draw(repr(changed))] * bool(changed)
-        return [calls, doubt, *flags, list(map(int, norms)), of_set_up, twinned]
+        return [calls, doubt, *flags, list(map(int, norms)), of_set_up, twinned, self.is_open]
 
 
 class BetweenSteps:
@@ -150,6 +159,8 @@ class BetweenSteps:
         self._work, self._graphs, self._last = Work(), 0, ""
         #: Whether values that are not replayed have ever gone to other ranks.
         self._has_shared = False
+        #: Whether a framework is writing a checkpoint, which then holds what Python reads.
+        self.is_saving = False
         #: The storages of the buffers and of `extra`.
         self._saved = WeakSet[UntypedStorage]()
         #: If a twin makes the same updates: the fingerprints of `extra` as they were last noted.
@@ -369,13 +380,16 @@ class BetweenSteps:
                 if not any(each in self._origins for each in storages(parts)):
                     self.sources.claim_if_a_copy(parts[0])
                 if any(origin := self._origin_of(parts, parts)):
-                    self._read(origin)
+                    self._read(origin, is_saved=self.is_saving and tensor.numel() > 1)
 
-    def _read(self, origin: _Origin) -> None:
-        """Python gets a value."""
+    def _read(self, origin: _Origin, is_saved: bool = False) -> None:
+        """Python gets a value. One that is saved may be a callback's average of the weights."""
         with self._own_work() as work:
-            if not (self._log(origin, work) or work.has_read):
-                work.has_read = self._may_steer(_frames())
+            if self._log(origin, work):
+                return
+            work.has_read = work.has_read or self._may_steer(_frames())
+            if is_saved:
+                work.doubt = work.doubt or f"a checkpoint's tensor that comes from {UNREPLAYED}"
 
     def _may_steer(self, callers: Iterable[FrameType]) -> bool:
         return not (self._only_reports or scores.is_only_reported(callers))
@@ -489,7 +503,9 @@ def _read_by(call: Call) -> list[Tensor]:
         return []
     replaced = filter(is_whole, call.written()) if _COPIES.match(operator.name) else ()
     unread = set(map(id, tensors_in(call.args[0]) if _RECEIVES.match(operator.name) else replaced))
-    return [each for each in call.tensors() if id(each) not in unread]
+    read = [each for each in call.tensors() if id(each) not in unread]
+    # Bytes that go between ranks are the host's pickles, or room for those.
+    return [t for t in read if t.dtype is not torch.uint8] if "c10d" in operator.name else read
 
 
 def _received_by(call: Call, result: Any) -> list[Tensor]:

@@ -28,8 +28,8 @@ import zstandard
 
 from replayaudit.digest import draw
 
-#: Format 2 is the same without updates.
-FORMAT, _FORMATS = 3, (2, 3)
+#: Format 3 is the same without `Part.LATE`, and format 2 without updates too.
+FORMAT, _FORMATS = 4, (2, 3, 4)
 #: Each step S with S % STRETCH_STEPS == 1 is whole.
 STRETCH_STEPS = 32
 #: No frame comes after those of a step that is later by more than this.
@@ -52,6 +52,8 @@ class Part(IntEnum):
 
     #: The last of `VALUES`. It alone has details, and its term and total are the update's tally's.
     UPDATE = 0
+    #: As JSON: what the script has computed after the update's record, for a save or the job's end.
+    LATE = 2**32 - 5
     #: Of the update of the rank whose neighbour this is, as JSON.
     VERDICT = 2**32 - 4
     #: The beginning of the packed weights, the state before the update, and what that has read.
@@ -228,6 +230,11 @@ class RankLog:
         self._only(step, Part.VERDICT)
         return next(self._pieces(step, Part.VERDICT))
 
+    def late(self, step: int) -> list[bytes]:
+        """All of them come before the update of the next step but one."""
+        self._look_for(step, lambda: (step + 2, Part.UPDATE) in self._parts)
+        return list(self._pieces(step, Part.LATE))
+
     def details(self, step: int) -> bytes:
         frame = self.frame(step)
         packed = self._read(self._index[step], frame.weights_bytes, frame.details_bytes)
@@ -296,7 +303,7 @@ class RankLog:
                         frame = Frame(*_FRAME.unpack_from((data := read(size, at)).ljust(size)))
                         if frame.pack(seed) != data:
                             return
-                        if Part.UPDATE < frame.whole_step < Part.VERDICT:
+                        if Part.UPDATE < frame.whole_step < Part.LATE:
                             self._index[frame.step], self.heading = (frame, path, at + size), facts
                         else:
                             self._parts.setdefault(frame[:2], []).append((frame, path, at + size))

@@ -176,6 +176,9 @@ class LogWriter:
     def write_verdict(self, step: int, verdict: bytes) -> None:
         self._add(partial(self._write_piece, step, Part.VERDICT, [verdict]), 0, 0)
 
+    def write_late(self, step: int, text: Callable[[], bytes]) -> None:
+        self._add(lambda: self._write_piece(step, Part.LATE, [text()]), 0, 0)
+
     def sync(self) -> None:
         """For steps that a checkpoint covers. No look back could pass a gap in those."""
         self._add(self._sync, 0, 0)

@@ -12,7 +12,7 @@ import os
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -29,6 +29,7 @@ from replayaudit.group.world import World
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
+from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.capture.leftovers import Place, Value
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
@@ -122,6 +123,8 @@ class ReplayLog:
         )
         #: What the script has computed since the last gradient, and whether the next has begun.
         self._between, self._is_in_gradient = Work(), False
+        #: The part of that which no update's record has, and whether the last record awaits it.
+        self._late, self._is_open = Work(), False
         runner.logged_leftovers = self._leftovers
         #: The fingerprints of the tensors that logged steps have made, or a checkpoint has given,
         #: and that are still there. A replay takes any other only if another host had it too.
@@ -156,6 +159,9 @@ class ReplayLog:
             self._between_steps.stop()
             return
         before, self._is_in_gradient = self._work_between(), True
+        if self._is_open:  # No save has followed, and this step's record has the rest.
+            self._late = Work()
+            self._write_late()
         if self._writer and self._notes and before.has_read:
             self._notes.note_score(gradient.step - 1)
         if self._writer and self._writer.is_behind():
@@ -247,8 +253,21 @@ class ReplayLog:
         if self._writer:
             self._writer.sync()
 
+    @contextlib.contextmanager
+    def saving(self) -> Iterator[None]:
+        """For a framework's save, which may hold more than the state. Its step answers for that."""
+        self._between_steps.is_saving = True
+        try:
+            yield
+        finally:
+            self._between_steps.is_saving = False
+            self._end_step()
+            self.sync()
+
     def close(self) -> None:
         """Waits for the last steps to be written, since a look back begins with them."""
+        if not self._is_in_gradient:  # An evaluation after the last save may have ended the job.
+            self._end_step()
         neighbours, self._neighbours = self._neighbours, None
         if neighbours:
             neighbours.close()
@@ -264,9 +283,31 @@ class ReplayLog:
     def _work_between(self) -> Work:
         """All so far. It is in the records of both steps, as either's checkpoint may hold it."""
         if not self._is_in_gradient:
-            self._between.add(self._between_steps.take())
-        work = self._between
-        return replace(work, calls=list(work.calls), sources=list(work.sources))
+            self._take()
+        return self._between.copy()
+
+    def _work_for_update(self) -> Work:
+        self._is_open = FRAMEWORK in self._setup and not self._is_in_gradient
+        work, self._late = self._work_between(), Work()
+        return work.copy(is_open=self._is_open)
+
+    def _take(self) -> None:
+        self._between.add(taken := self._between_steps.take())
+        self._late.add(taken)
+
+    def _end_step(self) -> None:
+        """Adds to the record of the last verified step all that has come since."""
+        if self._writer:
+            with FOLLOWING.held():
+                self._take()
+            if self._is_open or not self._late.is_empty():
+                self._write_late()
+
+    def _write_late(self) -> None:
+        late, self._late, self._is_open = self._late, Work(), False
+        if self._writer:
+            text = partial(_packed_late, late, self._reader.mark())
+            self._writer.write_late(self._world.lineage.step, text)
 
     def _leftovers(self, gradient: Gradient, with_result: bool) -> dict[Place, Value]:
         left = self._variables.left(gradient, with_result)
@@ -362,7 +403,7 @@ class ReplayLog:
     def _decide(self, gradient: Gradient, step: _Step | None, run: Run) -> None:
         """Turns the log on or off, once the first gradient has shown the job's sizes."""
         world, weights, transcript = self._world, self._weights, run.transcript
-        self._updates = UpdateLog(world, self._state, weights, self._held, self._work_between)
+        self._updates = UpdateLog(world, self._state, weights, self._held, self._work_for_update)
         self._is_on_trial, unfit = False, NO_FUNCTION * (not gradient.has_functions)
         if weights.has_own_sums and transcript and transcript.after_sums.result() is None:
             unfit = unfit or CHANGES_SUMS
@@ -548,6 +589,11 @@ def _least_of_each(items: list[bytes]) -> bytes:
 def _packed(details: dict[str, Any], tensors: list[Tensor], reading: Callable[[], Any]) -> bytes:
     with reading():
         return parcel.pack(json.dumps(details, separators=(",", ":"), default=_listed), tensors)
+
+
+def _packed_late(work: Work, reading: Callable[[], Any]) -> bytes:
+    with reading():
+        return json.dumps(work.packed(), separators=(",", ":")).encode()
 
 
 def _listed(value: Tensor | Work) -> Any:

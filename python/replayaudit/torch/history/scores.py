@@ -16,8 +16,8 @@ SETTING, VARIABLE = "evaluations_only_reported", "REPLAYAUDIT_EVALUATIONS_ONLY_R
 WAY_ON = f"If no such value steers training, set {VARIABLE}=1"
 _ON_THE_WAY = sys.stdlib_module_names | {"torch", "replayaudit"}
 
-#: Each gives the packages whose reads end in a report, or None if all do. The last one counts.
-_reporters: list[Callable[[], Collection[str] | None]] = []
+#: Each gives the packages whose reads end in a report. The last one counts.
+_reporters: list[Callable[[], Collection[str]]] = []
 
 
 def are_declared(options: dict[str, object]) -> bool:
@@ -26,7 +26,7 @@ def are_declared(options: dict[str, object]) -> bool:
 
 
 @contextlib.contextmanager
-def reported_by(packages: Callable[[], Collection[str] | None]) -> Iterator[None]:
+def reported_by(packages: Callable[[], Collection[str]]) -> Iterator[None]:
     """For an adapter. `packages` is asked at each read, since callbacks may be added later."""
     _reporters.append(packages)
     try:
@@ -35,16 +35,11 @@ def reported_by(packages: Callable[[], Collection[str] | None]) -> Iterator[None
         _reporters.remove(packages)
 
 
-def saving() -> contextlib.AbstractContextManager[None]:
-    """What a framework reads as it writes a checkpoint is compared when that is read back."""
-    return reported_by(lambda: None)
-
-
 def is_only_reported(callers: Iterable[FrameType]) -> bool:
     """`callers` begin at the reader. Give none for a value that goes to other ranks."""
     packages = _reporters[-1]() if _reporters else ()
     if not packages:
-        return packages is None
+        return False
     homes = (str(each.f_globals.get("__name__")).partition(".")[0] for each in callers)
     reader = next((each for each in homes if each not in _ON_THE_WAY), None)
     return reader is None or reader in packages

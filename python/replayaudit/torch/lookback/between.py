@@ -42,10 +42,13 @@ def check_work_around(
 
 def _logged(log: AttemptLog, rank: int, step: int) -> Work:
     """What came before its gradient, and after it."""
+    own = (each.get(KEY, ()) for each in (log.record(rank, step).details, log.update(rank, step)))
+    lacking, late = Work(doubt="work between steps that the log lacks"), log.late(rank, step)
     work = Work()
-    for details in log.record(rank, step).details, log.update(rank, step):
-        is_whole = len(packed := details.get(KEY, ())) >= _FIELDS
-        work.add(Work(*packed) if is_whole else Work([], "work between steps that the log lacks"))
+    for packed in *own, *late:
+        work.add(part := Work(*packed) if len(packed) >= _FIELDS else lacking)
+        if part.is_open and not late:
+            work.add(lacking)
     return work
 
 

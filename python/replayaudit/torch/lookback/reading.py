@@ -230,6 +230,11 @@ class AttemptLog:
         return self.of(rank).update_values(step)
 
     @_from_either_copy
+    def late(self, rank: int, step: int) -> list[Any]:
+        """Each packed `Work` that followed the update's record."""
+        return list(map(json.loads, self.of(rank).late(step)))
+
+    @_from_either_copy
     def verdict(self, checker: int, rank: int, step: int) -> Verdict:
         """What one rank found as it replayed the other's update."""
         checked, *verdict = json.loads(self.of(checker).verdict(step))
