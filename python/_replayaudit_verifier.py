@@ -11,6 +11,7 @@ import functools
 import importlib.util
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -94,9 +95,16 @@ def saves_named_as(target: Path) -> list[Path]:
     return [*filter(Path.exists, moved), target]
 
 
+def board_and_key() -> tuple[str, str]:
+    """A replayer's folder, and with TLS what it signs its results with. Each may be ""."""
+    order = os.environ.get("REPLAYAUDIT_LOOK_BACK", "")
+    found = re.fullmatch(r"(.*)#([0-9a-f]{64})", order, re.DOTALL)
+    return (found[1], found[2]) if found else (order, "")
+
+
 def _places() -> list[str]:
     """The options for `replayaudit private-view`. There are none without an order."""
-    if board := os.environ.get("REPLAYAUDIT_LOOK_BACK"):
+    if board := board_and_key()[0]:
         run = Path(json.loads(Path(board, "order.json").read_bytes())["folder"])
         return [f"--proof={Path(board).resolve()}", f"--run={run}", f"--output={run}"]
     if not (order := os.environ.get("REPLAYAUDIT_VERIFY")):

@@ -9,6 +9,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/lookback"
 )
 
 func init() {
@@ -36,7 +37,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		request := &api.RepairRequest{Machine: args[0], Note: *note}
+		request := &api.RepairRequest{Machine: args[0], Note: *note, DespiteTest: *despiteTest}
 		for _, v := range append(record.Verdicts, record.Accusations...) {
 			if !v.Repaired {
 				request.Verdicts = append(request.Verdicts, v.Id)
@@ -50,10 +51,10 @@ Exit codes:
 		standing := len(request.Verdicts) + len(request.Suspicions)
 		switch {
 		case standing > 0:
-			if test := q.lastHostTest(ctx, args[0], record); test != nil && !test.Passed && !*despiteTest {
-				return exitError{exitFinding, fmt.Errorf("nothing was recorded. %s Test it again, or give --despite-test", test)}
+			if test := record.Test; test != nil && !test.Passed && !*despiteTest {
+				return exitError{exitFinding, fmt.Errorf("nothing was recorded. %s Test it again, or give --despite-test", lookback.DescribeTest(test))}
 			} else if test != nil && *note != "" && len(*note) < 600 { // A note may have 1,024 bytes.
-				request.Note += fmt.Sprintf(" (%.400s)", test)
+				request.Note += fmt.Sprintf(" (%.400s)", lookback.DescribeTest(test))
 			}
 			record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request)
 		case record.Alike != "":

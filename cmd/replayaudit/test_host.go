@@ -1,12 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,8 +23,9 @@ of RUN, and every bit is compared.
 COMMAND starts the job's own script on HOST, with a process for each chip, as it would for 'replayaudit look-back'.
 It finds the host's name in REPLAYAUDIT_HOSTS. The job may train meanwhile.
 
-The outcome is kept in the run's folder, and 'replayaudit repair' adds it to the ledger. The test names nobody and
-clears no step. If a step differs, the chip that logged it may have erred instead: test a healthy host too.
+The outcome goes into the ledger, for 'replayaudit repair'. With TLS that takes an operator's credential.
+The test names nobody and clears no step.
+If a step differs, the chip that logged it may have erred instead: test a healthy host too.
 
 Exit codes:
   0  every chip ran steps, and every result was right
@@ -55,31 +53,14 @@ Exit codes:
 		if test == nil {
 			return err
 		}
-		if q.json {
-			err = errors.Join(err, json.NewEncoder(q.out).Encode(test))
-		} else {
-			fmt.Fprintln(q.out, test)
+		if _, err := ask(ctx, q, apiconnect.AuditClient.Repair, &api.RepairRequest{Test: test}); err != nil {
+			fmt.Fprintf(q.err, "The outcome is NOT RECORDED, so 'replayaudit repair' will not know of it: %v\n", err)
 		}
-		return cmp.Or(findingIf(!test.Passed), err)
+		if !q.json {
+			fmt.Fprintln(q.out, lookback.DescribeTest(test))
+		} else if data, err := api.JSON(test); err == nil {
+			fmt.Fprintln(q.out, string(data))
+		}
+		return findingIf(!test.Passed)
 	})
-}
-
-// lastHostTest returns the outcome of test-host for a machine's host, if one is newer than all that stands against it.
-func (q *query) lastHostTest(ctx context.Context, host string, record *api.MachineResponse) *lookback.HostTest {
-	var times []time.Time
-	for _, v := range record.Verdicts {
-		host, times = v.Host, append(times, v.Time.AsTime())
-	}
-	for _, s := range record.Suspicions {
-		times = append(times, s.Time.AsTime())
-	}
-	var folders []string
-	status, _ := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{})
-	for _, run := range status.GetRuns() {
-		folders = append(folders, run.Folder)
-	}
-	if test := lookback.LastHostTest(folders, host); test != nil && !slices.ContainsFunc(times, test.Time.Before) {
-		return test
-	}
-	return nil
 }

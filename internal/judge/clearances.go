@@ -172,7 +172,7 @@ func (j *Judge) clearedSteps() cleared {
 	lb, all := &j.doubts.lookBacks, j.absences()
 	for id, at := range lb.byChip {
 		for _, c := range at.clearances {
-			if len(c.matched) == 0 || lb.beyondReplays[id.Serial] || j.accusedReplayer(c) != "" {
+			if len(c.matched) == 0 || lb.cannotClear(id) || j.accusedReplayer(c) != "" {
 				continue
 			}
 			if all[id] = append(all[id], c.matched...); !c.outdated && c.excused != (point{}) {

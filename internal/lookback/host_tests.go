@@ -3,32 +3,23 @@ package lookback
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
-// HostTest is what came of having a host repeat a run's logged work. It names nobody, and clears no step.
-type HostTest struct {
-	Host   string    `json:"host"`
-	Time   time.Time `json:"time"`
-	Passed bool      `json:"passed"`
-	// Summary says what it replayed, or what differed.
-	Summary string `json:"summary"`
-}
+// maxSummaryRunes fit into the ledger's 1,024 bytes.
+const maxSummaryRunes = 256
 
-// TestHost has the replayers on a host repeat a healthy chip's steps for a time. It keeps the
-// outcome in the run's folder. An error says that there is none.
-func TestHost(ctx context.Context, c Config, host string, period time.Duration) (*HostTest, error) {
+// TestHost has the replayers on a host repeat a healthy chip's steps for a time. An error says that there is no outcome.
+func TestHost(ctx context.Context, c Config, host string, period time.Duration) (*api.HostTest, error) {
 	chip, err := c.drawChip(ctx, []string{host}, nil)
 	if err != nil {
 		return nil, err
@@ -65,12 +56,12 @@ func TestHost(ctx context.Context, c Config, host string, period time.Duration) 
 		return nil, fmt.Errorf("the test of host %s has no outcome: only %d of %d chips replayed a step, and the command must start a process for each; %s",
 			host, len(chips), usual, cmp.Or(problem, "a chip may hang, or the time was too short"))
 	}
-	test := &HostTest{Host: host, Time: time.Now().UTC(), Passed: difference == "", Summary: difference}
+	test := &api.HostTest{Host: host, Time: timestamppb.Now(), Passed: difference == "", Summary: difference}
 	if test.Passed {
 		test.Summary = fmt.Sprintf("in %s, %s matched in %d replays of logged steps", period, strings.Join(slices.Sorted(maps.Keys(chips)), ", "), steps)
 	}
-	data, err := json.Marshal(test)
-	return test, cmp.Or(err, storage.WriteFile(hostTestPath(c.Folder, host), data))
+	test.Summary = fmt.Sprintf("%.*s", maxSummaryRunes, test.Summary)
+	return test, nil
 }
 
 // chipsOfAHost returns how many the job uses on a host, or else on the one with the fewest.
@@ -86,25 +77,10 @@ func chipsOfAHost(folder string, drawn *api.ChipInDoubt, host string) int {
 	return cmp.Or(counts[host], fewest)
 }
 
-// LastHostTest returns the newest outcome that any of some runs' folders has for a host, or nil.
-func LastHostTest(folders []string, host string) (last *HostTest) {
-	for _, folder := range folders {
-		test := &HostTest{}
-		data, _ := storage.ReadFile(hostTestPath(folder, host))
-		if json.Unmarshal(data, test) == nil && (last == nil || test.Time.After(last.Time)) {
-			last = test
-		}
-	}
-	return last
-}
-
-func (t *HostTest) String() string {
+// DescribeTest says how a host's test ended.
+func DescribeTest(t *api.HostTest) string {
 	outcome := map[bool]string{true: "passed", false: "FAILED"}[t.Passed]
-	return fmt.Sprintf("Host %s %s test-host at %s: %s.", t.Host, outcome, t.Time.Format(time.RFC3339), t.Summary)
-}
-
-func hostTestPath(folder, host string) string {
-	return filepath.Join(folder, "host-tests", fmt.Sprintf("%x.json", sha256.Sum256([]byte(host))))
+	return fmt.Sprintf("Host %s %s test-host at %s: %s.", t.Host, outcome, t.Time.AsTime().Format(time.RFC3339), t.Summary)
 }
 
 func describeTeam(r *pb.ReplayResult) string {

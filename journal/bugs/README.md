@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`lift-halt` said that it trusted one checkpoint, and trusted another](lift-halt-says-it-trusts-another.md)
 - [`Machine` cleared a host in a run that it did not know](machine-in-an-unknown-run.md)
 - [`push_to_hub` published the run's secret, its ledger and real training inputs](push-to-hub-publishes-the-runs-secret.md)
+- [`repair` missed a failed test, and believed an outsider's](repair-misses-a-failed-test.md)
 - [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
 - [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
@@ -281,6 +282,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
 - [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
 - [One hung mount stopped what other machines could do](one-hung-mount-stops-what-others-could-do.md)
+- [A look back believed any file of results](a-look-back-believes-any-file.md)
+- [Findings against a chip stayed with one run, or with one process](findings-against-a-chip-stay-with-one-run-or-process.md)
 - [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
 - [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
 - [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
@@ -732,9 +735,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)
 - [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)
-- [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
-- [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
-- [No proof could start on Lustre](no-proof-on-lustre.md)
 - [`verify` took a rotten copy for a proof](verify-takes-a-rotten-copy-for-a-proof.md)
 - [A replaced layer was saved, proved and delivered as it first was](a-replaced-layer-is-saved-as-it-first-was.md)
 - [A restart trained a layer that the loop had frozen](a-restart-trains-a-frozen-layer.md)

@@ -9,7 +9,9 @@ import signal
 import pytest
 import zstandard
 
+from replayaudit.replayer_pb2 import ReplayResult
 from replayaudit.torch.history import log_files
+from replayaudit.torch.lookback.board import Board
 from tests.support.ranks import on_ranks
 from tests.torch.logged_jobs import findings, job, order_replays, replay, replayer, results_in
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
@@ -208,3 +210,13 @@ def test_a_host_that_was_named_first_repeats_the_call_that_convicted_it(tmp_path
     assert result["ranOtherwise"]
     assert "the call of aten.addmm.default wrong that h2 was named for" in result["problem"]
     assert findings(replay(tmp_path, [], **options)) == {1: "matches", 2: "matches"}
+
+
+def test_a_replayer_signs_its_results_with_the_key_in_its_order(tmp_path, monkeypatch):
+    """internal/lookback/signatures_test.go has the same line."""
+    monkeypatch.setenv("REPLAYAUDIT_LOOK_BACK", f"{tmp_path}#{'a' * 64}")
+    (tmp_path / "results").mkdir()
+    Board(tmp_path).add(ReplayResult(problem="none"))
+    signature = "6c0954765981f3b6de92c3d242cc993c041fb05cacf934c301584c6b70a69ff2"
+    [written] = (tmp_path / "results").iterdir()
+    assert written.read_text() == f'{{"signature":"{signature}","problem": "none"}}\n'

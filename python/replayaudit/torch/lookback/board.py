@@ -5,6 +5,7 @@ OSError, and its tasks are posted again.
 """
 
 import contextlib
+import hmac
 import os
 import time
 from collections.abc import Set
@@ -12,6 +13,7 @@ from pathlib import Path
 
 from google.protobuf import json_format
 
+from _replayaudit_verifier import board_and_key
 from replayaudit.record.files import ABSENT, delete_file, files_in, read_file, write_file
 from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
 
@@ -29,7 +31,11 @@ class Board:
     def add(self, result: ReplayResult) -> None:
         if len(self._lines) % FILE_RESULTS == 0:
             self._name, self._lines = f"{os.urandom(8).hex()}.jsonl", []
-        self._lines.append(json_format.MessageToJson(result, indent=None).encode() + b"\n")
+        line = json_format.MessageToJson(result, indent=None).encode() + b"\n"
+        if key := board_and_key()[1]:  # internal/lookback/signatures.go checks it.
+            signature = hmac.digest(key.encode(), line[1:], "sha256").hex()
+            line = f'{{"signature":"{signature}",'.encode() + line[1:]
+        self._lines.append(line)
         write_file(self._folder / "results" / self._name, *self._lines, sync=False)
 
     def await_task(self, hosts: Set[str]) -> ReplayTask | None:

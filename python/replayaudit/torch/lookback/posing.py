@@ -15,6 +15,7 @@ import torch
 import torch.distributed as dist
 from google.protobuf import json_format
 
+from _replayaudit_verifier import board_and_key
 from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import ReplayOrder
 from replayaudit.torch import internals
@@ -150,7 +151,7 @@ def _set_up_of(log: AttemptLog | None, rank: int) -> str:
 
 def pose() -> Pose | None:
     """None unless `replayaudit look-back` has started this process."""
-    folder = os.environ.get(LOOK_BACK)
+    folder, _ = board_and_key()
     return _pose_for(folder) if folder else None
 
 
