@@ -46,6 +46,7 @@ def fit(places, before_step=lambda _: None):
 def train(faults, pipe, rank, coordinator, root, service, timeout_s, functions, strike, _):
     """Rank 1 errs in the steps `faults`. Without any, it is on a spare."""
     lost.join(rank, coordinator, root, timeout_s)
+    sys.modules["__main__"].__file__ = __file__  # A difference counts only in the same script.
     if rank == 1 and not faults:
         os.environ["REPLAYAUDIT_HOST"] += "-spare"
     faults, armed, missed = faults * (rank == 1), [], [set(functions)]
