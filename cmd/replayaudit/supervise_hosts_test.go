@@ -90,6 +90,8 @@ func TestACommandThatGivesNoHostsIsRefusedClearly(t *testing.T) {
 		{"sleep 600", "1s", "has not answered in 1s"},
 		{"echo 'node[1-4]'", "1h", "scontrol show hostnames"},
 		{"echo h0 slots=8", "1h", `"slots=8" is not a host's name`},
+		{"echo HOSTNAMES; echo h0 h1", "1h", "no heading"},
+		{"echo NAME; echo h0 h1", "1h", "no heading"},
 		{"no-such-program-at-all", "1h", "not found"},
 		{"yes h0", "1h", "prints over 16 MiB"},
 	} {

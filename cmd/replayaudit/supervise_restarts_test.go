@@ -140,3 +140,14 @@ func TestAnOldErrorIsUndoneThoughTheJobHasTrainedOnDuringTheSearch(t *testing.T)
 	background(t, strings.Fields(r.supervise("s0"))...)
 	r.awaitStarts("step-20;")
 }
+
+func TestSparesLookBackAtAChipThatIsNamedAfterItHasLeftTheJob(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t)
+	supervisor := background(t, strings.Fields(strings.Replace(r.superviseWith("s0,s1", "--grace 0s"), "h2,", "", 1))...)
+	r.awaitStarts("step-50;")
+	r.save(2, 60, &pb.Point{Attempt: 1, Step: 50})
+	r.name(2)
+	r.awaitStatus("its gradients matched")
+	r.finish(supervisor, 0, "step-50;step-60;")
+}

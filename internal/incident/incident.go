@@ -188,6 +188,9 @@ func recoverable(r *api.RunStatus) *api.Answer {
 	if whyNot == "" && logged < judge.ExcusingSteps {
 		whyNot = fmt.Sprintf("the log has only the last %d steps, and a look back needs %d; raise REPLAYAUDIT_REPLAY_LOG_SPACE", logged, judge.ExcusingSteps)
 	}
+	if step := r.Log.GetScoredStep(); whyNot == "" && step > 0 {
+		whyNot = fmt.Sprintf("the job reads scores that may steer it, as after step %d", step)
+	}
 	const matched, hadGaps = "a spare has replayed %s from the log, bit for bit", "the log had gaps up to about step %d, and a naming would send the job back to before them"
 	gap := r.Log.GetLastGapStep()
 	switch isTooLong := uint64(r.Step) > uint64(proved)+uint64(s.MostRedone); {

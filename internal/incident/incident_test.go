@@ -23,6 +23,7 @@ func TestARunIsCalledRecoverableOnlyIfItsLogHasAllThatALookBackNeeds(t *testing.
 		{90_000, 0, &pb.LogState{KeptFromStep: 45_000, LastGapStep: 80_000}, unknown, "gaps"},
 		{90_000, 0, &pb.LogState{KeptFromStep: 65_001}, unknown, "over 5000 steps old"},
 		{90_000, 0, &pb.LogState{KeptFromStep: 80_000}, NotRecoverable, "LOG_SPACE"},
+		{90_000, 0, &pb.LogState{ScoredStep: 89_000}, NotRecoverable, "scores"},
 		{90_000, 85_000, &pb.LogState{KeptFromStep: 80_000, LastGapStep: 80_000}, "recoverable", ""},
 	} {
 		each.log.On = true

@@ -71,6 +71,9 @@ func (n *Names) String() string { return strings.Join(*n, ",") }
 // Type implements pflag.Value.
 func (*Names) Type() string { return "names" }
 
+// heading is what sinfo, kubectl, bhosts and the like print above their hosts.
+var heading = regexp.MustCompile(`^(?:(?:HOST|NODE)_?(?:NAME|LIST|ADDR)?S?|NAMES?|(?i:(?:host|node)_?(?:names?|list)))$`)
+
 // HostList reads the hosts that a command has printed, or a file has: with line ends, spaces or commas between them,
 // and comments after '#'. A host that is listed again, as for each of its partitions, counts once.
 func HostList(text string) (hosts []string, err error) {
@@ -80,7 +83,7 @@ func HostList(text string) (hosts []string, err error) {
 		for _, name := range Items(line) {
 			if strings.Contains(name, "[") {
 				return nil, fmt.Errorf("%.100q has a range; list each host in full, as 'scontrol show hostnames' does", strings.TrimSpace(line))
-			} else if !validName.MatchString(name) || strings.HasPrefix(name, "-") || len(name) > longestHostName {
+			} else if !validName.MatchString(name) || strings.HasPrefix(name, "-") || len(name) > longestHostName || heading.MatchString(name) {
 				return nil, fmt.Errorf("%.100q is not a host's name; print only names, with no heading or other columns", name)
 			} else if !seen[name] {
 				hosts, seen[name] = append(hosts, name), true

@@ -3,6 +3,7 @@
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../../README.md#known-issues) lists those that are open.
 
 - [`status` hung on a dead mount](status-hangs-on-a-dead-mount.md)
+- [`--hosts-from` takes a heading for a host](a-heading-is-taken-for-a-host.md)
 - [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
 - [A restarted supervisor forgets a difference](restarted-supervisor-forgets-a-difference.md)
 - [`agent --shared` set a dead host's evidence aside](shared-agent-sets-a-dead-hosts-evidence-aside.md)
@@ -55,6 +56,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` gave up before a bad network path was singled out](supervise-gives-up-before-a-path-is-singled-out.md)
 - [`supervise` gives its verifier other arguments](supervise-gives-its-verifier-other-arguments.md)
 - [`supervise` gives up on a job that saves under one name](supervise-gives-up-on-a-job-that-advances.md)
+- [`supervise` ignores the naming of a chip that has left the job](supervise-ignores-a-chip-that-has-left.md)
 - [`supervise` kept a chip that another run had named](supervise-keeps-a-chip-that-another-run-named.md)
 - [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
 - [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
