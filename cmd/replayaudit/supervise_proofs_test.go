@@ -69,3 +69,19 @@ func TestAJobsOwnHostsVerifyItAtItsEndIfTooFewSparesAreLeft(t *testing.T) {
 		t.Errorf("it asked for %q", asked)
 	}
 }
+
+func TestTheBestModelThatTrainerWillLoadIsProvedOnTheWay(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save(10, pb.Grade_screened, func(*pb.Report) {})
+	c.save(20, pb.Grade_screened, func(*pb.Report) {})
+	path := c.save(30, pb.Grade_screened, func(*pb.Report) {})
+	fixture.Must(t, os.Mkdir(filepath.Join(filepath.Dir(path), "trails"), 0o777))
+	fixture.Must(t, os.WriteFile(filepath.Join(path, "trainer_state.json"), []byte(`{"best_metric": NaN, "best_model_checkpoint": "out-1/checkpoint-10"}`), 0o666))
+	c.write(fixture.Inquest("run", 31, 2)...)
+	c.awaitVerdict(0, "run")
+	asked := c.proofsAskedFor("--hosts h0,h1,h2,s0,s1,s2 --need 3")
+	if want := []string{"step-10 on s0,s1,s2", "step-10 on h1,s0,s1"}; len(asked) != 4 || !slices.Equal(asked[:2], want) || !strings.HasPrefix(asked[2], "step-30") {
+		t.Errorf("it asked for %q", asked)
+	}
+}

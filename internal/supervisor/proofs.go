@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,6 +17,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // A job that has nowhere to resume from leaves its hosts idle. So they repeat its steps as a verifier, without the
@@ -39,7 +42,7 @@ func (c Config) prove(ctx context.Context, hosts []string) (tried bool) {
 	c.Need = c.sizeFor(len(hosts))
 	tries, orders := map[string]int{}, c.verifiersOrders(hosts)
 	for try := 0; try < maxProofs && c.Prove != nil; try++ {
-		run, target := c.toProve(ctx, tries)
+		run, target, isLast := c.toProve(ctx, tries)
 		if target == nil {
 			break
 		}
@@ -51,23 +54,50 @@ func (c Config) prove(ctx context.Context, hosts []string) (tried bool) {
 			s.Proving, s.ProvingSince, s.SecondsPerStep = &pb.Point{Attempt: target.Attempt, Step: target.Step}, timestamppb.Now(), pace
 		})
 		failure := c.Prove(ctx, run, orders[try%len(orders)][:c.Need], target.Path)
-		if failure == nil {
+		if failure == nil && isLast {
 			break
+		} else if failure == nil {
+			tries[target.Path] = triesOfEach
+		} else {
+			c.Log.Warn("the proof has failed", "error", failure)
 		}
-		c.Log.Warn("the proof has failed", "error", failure)
 	}
 	return len(tries) > 0
 }
 
-// toProve returns the next checkpoint to try, or nil.
-func (c Config) toProve(ctx context.Context, tries map[string]int) (*api.RunStatus, *api.CheckpointStatus) {
+// toProve returns the next checkpoint to try, or nil. isLast says that the job can go on from it.
+func (c Config) toProve(ctx context.Context, tries map[string]int) (run *api.RunStatus, target *api.CheckpointStatus, isLast bool) {
 	now, _ := c.standing(ctx)
 	if now.run == nil || !c.mayProve(now) {
-		return nil, nil
+		return nil, nil, false
 	}
 	listed, _ := ask(ctx, c, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: identity.Exact(now.run.FullName), PageSize: listedToProve})
-	return now.run, chooseToProve(slices.DeleteFunc(listed.GetCheckpoints(), isUnprovable), now.doubt, tries)
+	all := slices.DeleteFunc(listed.GetCheckpoints(), isUnprovable)
+	if target = chooseToProve(all, now.doubt, tries); target == nil {
+		return nil, nil, false
+	}
+	// A proof of that one's steps would not vouch for its files. It is on the way, so it costs no step.
+	best := bestStepIn(target.Path)
+	if i := slices.IndexFunc(all, func(c *api.CheckpointStatus) bool {
+		return c.Step == best && c.Step < target.Step && c.Attempt <= target.Attempt && c.Doubt != "" && !c.Withdrawn
+	}); i >= 0 && tries[all[i].Path] < triesOfEach {
+		return now.run, all[i], false
+	}
+	return now.run, target, true
 }
+
+// bestStepIn returns the step of the best model so far by a checkpoint of `Trainer`, which may load that at its end. Otherwise it is 0.
+func bestStepIn(path string) uint32 {
+	data, _ := storage.ReadFile(filepath.Join(path, "trainer_state.json"))
+	if found := bestStep.FindSubmatch(data); found != nil {
+		step, _ := strconv.ParseUint(string(found[1]), 10, 32)
+		return uint32(step)
+	}
+	return 0
+}
+
+// bestStep is matched as text, since Python writes NaN into that file, which is then no JSON.
+var bestStep = regexp.MustCompile(`"best_model_checkpoint": *"[^"]*-(\d+)"`)
 
 // mayProve reports whether a proof could pass, and is wanted.
 func (c Config) mayProve(now standing) bool {

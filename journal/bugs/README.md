@@ -2,6 +2,8 @@
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../../README.md#known-issues) lists those that are open.
 
+- [A proof dies while its checkpoint is copied](a-proof-dies-while-the-checkpoint-is-copied.md)
+- [Megatron's replayers differ from its job](megatrons-replayers-differ-from-its-job.md)
 - [`status` hung on a dead mount](status-hangs-on-a-dead-mount.md)
 - [`--hosts-from` takes a heading for a host](a-heading-is-taken-for-a-host.md)
 - [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
@@ -61,6 +63,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
 - [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
 - [`supervise` kills a slow rescue](supervise-kills-a-slow-rescue.md)
+- [`supervise` leaves `Trainer`'s best model in doubt](supervise-leaves-the-best-model-in-doubt.md)
 - [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
 - [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
 - [`supervise` passes a job that was sent back and did nothing](supervise-passes-a-job-that-was-sent-back-and-did-nothing.md)
@@ -78,6 +81,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The Slurm example waited for ever for a drained node](the-slurm-example-waits-for-a-drained-node.md)
 - [Three ordinary crashes end `supervise`](ordinary-crashes-end-supervise.md)
 - [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
+- [Two replaced hosts lose the log](two-replaced-hosts-lose-the-log.md)
 - [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)
 - [`verify --follow` deleted the clean copies of earlier training](follow-deletes-earlier-training.md)
 - [`verify --follow` deleted the clean copy that another run began from](follow-deletes-another-runs-origin.md)

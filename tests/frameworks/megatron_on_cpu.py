@@ -221,6 +221,11 @@ def save_later(checkpoints):
     torch.distributed.destroy_process_group = destroy
 
 
+def ask_only_for_shards(checkpoints):
+    load, sharded = checkpoints.load, ("model", "optimizer")
+    checkpoints.load = lambda wanted, folder: load({name: wanted[name] for name in sharded}, folder)
+
+
 def count_from_0(checkpoints):
     """Forgets the loaded checkpoint's iteration, as Megatron-LM's `--finetune` does."""
     load = checkpoints.load
@@ -245,6 +250,8 @@ if __name__ == "__main__":
         gather_before_saving(main.__globals__)
     if "SAVES_LATER" in os.environ:
         save_later(main.__globals__["dist_checkpointing"])
+    if "ASKS_ONLY_FOR_SHARDS" in os.environ:
+        ask_only_for_shards(main.__globals__["dist_checkpointing"])
     if "FINETUNES" in os.environ:
         count_from_0(main.__globals__["dist_checkpointing"])
     try:

@@ -70,6 +70,18 @@ def test_only_the_step_of_megatron_with_an_unseen_error_differs(tmp_path, servic
     assert found == dict.fromkeys(range(1, 9), "matches") | {5: "differs"}
 
 
+def test_megatron_is_replayed_with_overlapped_sums_and_unasked_common_state(tmp_path, service):
+    """A process's first sums do not overlap. The script reads `iteration`, and does not ask."""
+    changes = {
+        "DistributedDataParallelConfig": {"overlap_grad_reduce": True},
+        "TransformerConfig": {"hidden_size": 256},
+    }
+    job = Megatron(tmp_path, service, 2, **changes)
+    job.env["ASKS_ONLY_FOR_SHARDS"] = "1"
+    assert job.errors(**LOGGED) == {""}
+    assert look_back_on(job, job.errors, 3) == dict.fromkeys(range(1, 4), "matches")
+
+
 def test_megatron_with_embeddings_that_stages_share_says_why_it_has_no_log(tmp_path, service):
     shared = {"share_embeddings_and_output_weights": True}
     assert Megatron(tmp_path, service, 4, (1, 2), GPTModel=shared).errors(**LOGGED) == {""}

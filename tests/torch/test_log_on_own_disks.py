@@ -2,10 +2,13 @@
 
 import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from replayaudit.torch.history.own_disks import NOTES, Copier, Remote, Server, folder_of
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.record.folder import RunFolder
+from replayaudit.torch.history.own_disks import NOTES, Copier, Recopier, Remote, Server, folder_of
 from tests.torch.logged_jobs import findings, job, replay
 from tests.torch.small_jobs import run
 
@@ -52,6 +55,27 @@ def test_each_host_has_its_own_ranks_and_a_copy_and_any_one_can_be_lost(tmp_path
     shutil.rmtree(disks[2] / "rank-1")
     problems = findings(replay(tmp_path, "fsdp", 8)).values()
     assert [each.startswith("rank 1's log") for each in problems] == [True] * 8
+
+
+def test_what_a_lost_host_had_is_copied_again_so_that_its_neighbour_can_be_lost(tmp_path, disks):
+    folder = RunFolder(tmp_path / "run")
+
+    def lose(place):
+        shutil.rmtree(disks[place])
+        shutil.rmtree(folder_of(folder.path / NOTES, f"h{place}"))
+
+    lose(2)
+    Server(
+        folder_of(disks[0].parent, "new"), folder.path, folder.path / NOTES, "127.0.0.1"
+    ).ensure()
+    roster = SimpleNamespace(chips=[Chip(host=each) for each in ("h0", "h1", "new")])
+    for disk, chip in zip(disks[:2], roster.chips, strict=False):
+        Recopier(disk, SimpleNamespace(folder=folder, chip=chip, roster=roster), "2-a")
+    eventually(lambda: len(list(folder.path.glob("log-copies/*/*.json"))) == 2)
+    copied = sorted(each.name for each in folder_of(disks[0].parent, "new").glob("rank-*"))
+    assert copied == ["rank-1", "rank-2"]
+    lose(1)
+    assert findings(replay(tmp_path, "fsdp", 8)) == FOUND
 
 
 def test_a_step_that_is_damaged_on_one_host_is_read_from_the_other(tmp_path, disks):

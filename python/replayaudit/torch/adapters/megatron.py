@@ -197,6 +197,9 @@ class AuditedLoop(Framework):
         def micro_batch(**sizes: Any) -> Any:
             for each in self._models if audit.replaying else ():
                 each.zero_grad_buffer()
+                if isinstance(audit, Replayer):  # A first batch's sums do not overlap its gradient.
+                    for group in (*each.bucket_groups, *each.expert_parallel_bucket_groups):
+                        group.is_first_batch = audit.repeats_a_first_run
             with self._claiming_until_summed():
                 return run(forward_step_func=forward_step, **call | sizes)
 
@@ -217,7 +220,7 @@ class AuditedLoop(Framework):
             self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
         if isinstance(self.audit, Replayer):  # It gets its weights from the log.
-            return _as_if_loaded(call["sharded_state_dict"])
+            return _unasked(call["checkpoint_dir"]) | _as_if_loaded(call["sharded_state_dict"])
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
         path = self.audit.resume_point(call["checkpoint_dir"], newest=None)
@@ -330,6 +333,14 @@ class AuditedLoop(Framework):
         if config.cuda_graph_impl != "none" or config.fp8 or config.fp4:
             return "CUDA graphs, fp8 and fp4 hide their operators; turn them off"
         return ""
+
+
+def _unasked(folder: Any) -> dict[str, Any]:
+    """What any load gives besides. A replayer's script must go on to a step, so none is done."""
+    common: dict[str, Any] = {}
+    if (Path(folder) / "common.pt").exists():  # The run may have deleted it by now.
+        common = _core("dist_checkpointing.serialization").load_common_state_dict(str(folder))
+    return common | {"iteration": 0}
 
 
 def _as_if_loaded(wanted: Any) -> Any:

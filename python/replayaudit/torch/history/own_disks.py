@@ -22,16 +22,24 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from google.protobuf import json_format
+
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record.files import files_in, make_private, read_file, write_file
+from replayaudit.record.files import files_in, make_folder, make_private, read_file, write_file
 from replayaudit.record.spool import find_command
+from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch.history import log_files
+from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
 #: Where servers leave their addresses, in the run's folder or in a look back's.
 NOTES = "log-servers"
+#: In the run's folder: by launch, which hosts have been given a further copy of which.
+_COPIES = "log-copies"
+#: How long the end of a job waits for those.
+_LAST_COPIES_S = 5.0
 #: In a host's folder: the address that its server last had.
 ADDRESS = "address"
 #: How long a server may be silent, and the pause before another try.
@@ -205,7 +213,7 @@ class Copier:
                 if self._server:
                     self._server.ensure()
                 if self._to and self._folder.exists():
-                    self._copy(self._to)
+                    _copy(self._folder, self._launch, self._rank, self._to, self._sizes)
             except (OSError, ValueError) as error:
                 if time.monotonic() > whole_s + TIMEOUT_S:  # A server takes a moment to start.
                     self.problem = str(error)
@@ -217,23 +225,89 @@ class Copier:
             self._news.wait()
             whole_s = time.monotonic()
 
-    def _copy(self, to: Remote) -> None:
-        volumes = (
-            each for each in log_files.volumes_in(self._folder) if each.launch == self._launch
-        )
-        paths, sizes = {each.path.name: each.path for each in volumes}, self._sizes
-        for name in sizes.keys() - paths.keys():
-            to.delete(self._rank, name)
-            del sizes[name]
-        for name, path in paths.items():
-            end = path.stat().st_size
-            while (at := sizes.setdefault(name, 0)) < end:
-                with path.open("rb") as file:
-                    file.seek(at)
-                    sizes[name] = to.append(self._rank, name, at, file.read(_PART_BYTES))
-                if sizes[name] < at:  # That host has lost its disk, so the older files go again.
-                    sizes.update(dict.fromkeys(sizes, 0))
-                    raise OSError(f"{to} has lost its copy")
+
+def _copy(folder: Path, launch: str, rank: int, to: Remote, sizes: dict[str, int]) -> None:
+    """Brings a host's copy of one rank's launch up to date. It is known to have `sizes`."""
+    paths = {e.path.name: e.path for e in log_files.volumes_in(folder) if e.launch == launch}
+    for name in sizes.keys() - paths.keys():
+        to.delete(rank, name)
+        del sizes[name]
+    for name, path in paths.items():
+        end = path.stat().st_size
+        while (at := sizes.setdefault(name, 0)) < end:
+            with path.open("rb") as file:
+                file.seek(at)
+                sizes[name] = to.append(rank, name, at, file.read(_PART_BYTES))
+            if sizes[name] < at:  # That host has lost its disk, so the older files go again.
+                sizes.update(dict.fromkeys(sizes, 0))
+                raise OSError(f"{to} has lost its copy")
+
+
+def holders_of(run: Path, note: LoggedAttempt) -> dict[str, list[str]]:
+    """By each host of a launch, all that were given its log, itself first."""
+    holders = {host: [host, other] for host, other in next_hosts(note.chips).items()}
+    for path in files_in(run / _COPIES / note.launch, "*.json"):
+        with contextlib.suppress(OSError, ValueError, LookupError):
+            owner, holder = json.loads(read_file(path))
+            holders[owner].append(holder)
+    return holders
+
+
+class Recopier:
+    """Gives a second copy to each part of an earlier launch that only this host still has.
+
+    A replay reads every rank's log, and a long run loses many hosts. A thread does it, newest
+    launch first. What a restart cuts short, the next start goes on with.
+    """
+
+    def __init__(self, folder: Path, world: World, launch: str) -> None:
+        self._folder, self._run, self._launch = folder, world.folder.path, launch
+        self._host, self._secret = world.chip.host, world.folder.secret()
+        self._next, self._is_closed = next_hosts(world.roster.chips), False
+        self._thread = threading.Thread(target=self._work, name="replayaudit copy", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._thread.join(_LAST_COPIES_S)
+        self._is_closed = True
+
+    def _work(self) -> None:
+        done, pause_s = {self._launch}, PAUSE_S
+        while not self._is_closed:
+            try:
+                ranks = dict[tuple[int, str], set[int]]()
+                for folder in self._folder.glob("rank-*"):
+                    for each in log_files.volumes_in(folder):
+                        key = each.first_attempt, each.launch
+                        ranks.setdefault(key, set()).add(int(folder.name.removeprefix("rank-")))
+                for attempt, launch in sorted(ranks, reverse=True):
+                    if launch not in done:
+                        self._copy_launch(attempt, launch, ranks[attempt, launch])
+                        done.add(launch)
+            except (OSError, ValueError):  # A new host's server takes a moment to start.
+                time.sleep(pause_s := min(1.2 * pause_s, TIMEOUT_S))
+            else:
+                return
+
+    def _copy_launch(self, attempt: int, launch: str, ranks: set[int]) -> None:
+        try:
+            note = json_format.Parse(read_file(note_path(self._run, attempt)), LoggedAttempt())
+        except (FileNotFoundError, json_format.ParseError):  # Then nobody can replay it.
+            return
+        holders = holders_of(self._run, note) if note.launch == launch else {}
+        # The hosts that have joined since have the most room.
+        new = [each for each in self._next if each not in holders and each != self._host]
+        for place, (owner, held_by) in enumerate(holders.items()):
+            target = new[place % len(new)] if new else self._next[self._host]
+            own = sorted(r for r in ranks if r < len(note.chips) and note.chips[r].host == owner)
+            if own and self._next.keys() & held_by == {self._host} and target != self._host:
+                to = Remote(target, self._secret, [self._run / NOTES])
+                for rank in own:
+                    _copy(log_files.rank_folder(self._folder, rank), launch, rank, to, {})
+                make_folder(self._run / _COPIES)
+                make_folder(copies := self._run / _COPIES / launch)
+                name = f"{digest(owner, target).hex()}.json"
+                write_file(copies / name, json.dumps([owner, target]).encode())
 
 
 class OwnDiskWriter(LogWriter):
@@ -248,6 +322,7 @@ class OwnDiskWriter(LogWriter):
         to = Remote(other, world.folder.secret(), [run / NOTES]) if other != host else None
         server = Server(folder, run, run / NOTES, address) if world.rank == self._here[0] else None
         self._copier = Copier(folder, launch, world.rank, to, server)
+        self._recopier = Recopier(folder, world, launch) if server else None
         super().__init__(folder, world.key, launch, world.rank, 2 * len(self._here), heading, width)
 
     def delete_abandoned(self, log: Path, host: str) -> None:
@@ -266,6 +341,8 @@ class OwnDiskWriter(LogWriter):
     def close(self) -> None:
         super().close()
         self._copier.close(CLOSING_S)
+        if self._recopier:
+            self._recopier.close()
 
     def _append(self, frame: log_files.Frame, body: Sequence[Any]) -> None:
         super()._append(frame, body)

@@ -179,6 +179,7 @@ class ReplayLog:
                 "frozen": [not each.requires_grad for each in state.parameters.values()],
                 "had gradients": [each.grad is not None for each in state.parameters.values()],
                 "carries gradients": state.pending,
+                "is first": not self._steps,
                 "recomputation": self._runner.recomputation.pack(),
                 "micro-batches": [],
                 "gathered": [at for at, each in enumerate(self._sharded) if _is_gathered(each)],

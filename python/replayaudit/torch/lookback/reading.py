@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial, wraps
@@ -65,18 +66,18 @@ class Record(NamedTuple):
 def _from_either_copy(
     method: Callable[Concatenate["AttemptLog", P], T],
 ) -> Callable[Concatenate["AttemptLog", P], T]:
-    """Has a method try once more for each rank whose files fail it, if there is another copy."""
+    """Has a method try again with each other copy of a rank whose files fail it."""
 
     @wraps(method)
     def trying(log: "AttemptLog", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        failed = set[int]()
+        tried = Counter[int | None]()
         while True:
             try:
                 return method(log, *args, **kwargs)
             except LogError as error:
-                if error.rank is None or error.rank in failed or not log.change_copy(error.rank):
+                tried[error.rank] += 1
+                if error.rank is None or not log.change_copy(error.rank, tried[error.rank]):
                     raise LogError(str(error)) from None
-                failed.add(error.rank)
 
     return trying
 
@@ -105,12 +106,12 @@ class AttemptLog:
         self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
         #: By rank: where its files are, with the place in use first.
         self._sources: list[list[Source]] = [[Folder(self._folder)]] * order.ranks
-        self._hosts_and_copies: list[tuple[own_disks.Remote, own_disks.Remote]] = []
+        self._hosts_and_copies: list[list[own_disks.Remote]] = []
         if note.on_own_disks:
-            others, notes = own_disks.next_hosts(note.chips), [board / NOTES, folder / NOTES]
-            hosts = {host: own_disks.Remote(host, secret, notes) for host in others}
-            self._hosts_and_copies = [(hosts[host], hosts[other]) for host, other in others.items()]
-            self._sources = [[hosts[each.host], hosts[others[each.host]]] for each in note.chips]
+            holders, notes = own_disks.holders_of(folder, note), [board / NOTES, folder / NOTES]
+            hosts = {h: own_disks.Remote(h, secret, notes) for hs in holders.values() for h in hs}
+            self._hosts_and_copies = [[hosts[host] for host in each] for each in holders.values()]
+            self._sources = [[hosts[host] for host in holders[each.host]] for each in note.chips]
         self._peers, self._places = dict[int, list[int]](), dict[int, list[Place]]()
         self._readers = Readers()
         self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)), "replayaudit unpacking")
@@ -127,10 +128,10 @@ class AttemptLog:
             self._logs[rank] = RankLog(source, self._key, self._note.launch, rank)
         return self._logs[rank]
 
-    def change_copy(self, rank: int) -> bool:
-        """Returns whether it has another."""
-        if has_another := len(self._sources[rank]) > 1:
-            self._sources[rank].reverse()
+    def change_copy(self, rank: int, tried: int) -> bool:
+        """Returns whether it has another, once so many have been `tried`."""
+        if has_another := len(sources := self._sources[rank]) > tried:
+            sources.append(sources.pop(0))
             self._logs.pop(rank, None)
         return has_another
 
@@ -145,8 +146,8 @@ class AttemptLog:
                 address = (folder / own_disks.ADDRESS).read_text()
                 own_disks.Server(folder, self._run, self._board / NOTES, address).ensure()
         until_s = time.monotonic() + SERVERS_S
-        for pair in self._hosts_and_copies:
-            while time.monotonic() < until_s and not any(each.answers() for each in pair):
+        for holders in self._hosts_and_copies:
+            while time.monotonic() < until_s and not any(each.answers() for each in holders):
                 time.sleep(own_disks.PAUSE_S)
 
     @_from_either_copy

@@ -79,7 +79,7 @@ class Repeater:
         self.drawn_example: Batch | None = None
         #: Of the step that is being replayed: how many micro-batches it has, and whether the job
         #: went on with a rerun of it.
-        self.micro_batches, self.is_rerun = 0, False
+        self.micro_batches, self.is_rerun, self.is_first = 0, False, False
         #: Something that it has read, and that the log lacks.
         self.unlogged = ""
         #: The names of plain numbers that come out otherwise in every run, as timers do.
@@ -157,6 +157,7 @@ class Repeater:
         answering = answerer(keeps_buckets)
         runner.transcribe, self._looked_at = lambda: answering, []
         self.is_rerun, self.unlogged = details["is rerun"], ""
+        self.is_first = bool(details.get("is first")) and not self.is_rerun
         self._gradient = gradient = Gradient(state, held, step, wary=True)
         gradient.shed = Shed(details["shed"])
         gradient.began = held.peek(list(map(local, state.tensors().values())))

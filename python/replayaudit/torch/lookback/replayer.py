@@ -84,6 +84,11 @@ class Replayer:
         return self._repeater.is_rerun
 
     @property
+    def repeats_a_first_run(self) -> bool:
+        """Whether this was the first gradient that the job's process ever computed."""
+        return self._repeater.is_first
+
+    @property
     def lineage(self) -> Lineage:
         if self._is_working:
             self._repeater.unlogged = "audit.lineage"

@@ -8,6 +8,9 @@ import contextlib
 import copy
 import re
 import shutil
+import threading
+import time
+from concurrent.futures import Future, wait
 from dataclasses import replace
 from fnmatch import fnmatch
 from pathlib import Path
@@ -43,6 +46,8 @@ _SCORES = re.compile(
     r"|callbacks\..*\.(best_score|wait_count)$"
     r"|(scheduler|lr_schedulers\.\d+)\.(best|num_bad_epochs)$"
 )
+#: How often the ranks meet while a checkpoint is copied, and how long that may stand still.
+_MEETING_S, _STALLED_S = 3.0, 900.0
 _UNREPEATABLE = (
     "all steps match, but the checkpoint holds a monitored metric that does not repeat, so nothing "
     "is proved or withdrawn. Monitor one that repeats; if this one should, use other hosts"
@@ -68,15 +73,9 @@ class CopyToProve:
     def __init__(
         self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
     ) -> None:
-        self._world, self.proof, problem = world, Proof(world, folder, {}), ""
+        self._world, self.proof = world, Proof(world, folder, {})
         self.path = path = folder.path / target.name
-        try:
-            if world.rank == 0:
-                with private_files.real_files():
-                    _copy(target, folder)
-        except OSError as error:
-            problem = f"cannot copy {target}: {error}"
-        refuse(world, problem)
+        refuse(world, _copy_on_rank_0(world, target, folder))
         refuse(world, foreign.find_damage(world, path))
         with refusing_io_errors(world):
             problem = _keep_only_compared(path, framework) if world.rank == 0 else ""
@@ -198,6 +197,41 @@ class CopyToProve:
         if not foreign.certify(self._world, self._matched, framework.read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self.proof.folder.note_proved(self._matched.lineage)
+
+
+def _copy_on_rank_0(world: World, target: Path, folder: ProofFolder) -> str:
+    """Returns what went wrong. All ranks call it, and meet while the copy grows.
+
+    A large checkpoint takes longer than ranks wait for each other.
+    """
+    copied = Future[None]()
+
+    def work() -> None:
+        try:
+            _copy(target, folder)
+            copied.set_result(None)
+        except Exception as error:
+            copied.set_exception(error)
+
+    if world.rank == 0:
+        with private_files.real_files():
+            threading.Thread(target=work, name="replayaudit copy", daemon=True).start()
+    size_bytes, grew_s = 0, time.monotonic()
+    while True:
+        goes_on = world.rank == 0 and not wait([copied], _MEETING_S).done
+        if goes_on:
+            with private_files.real_files(), contextlib.suppress(OSError):
+                if (now := sum(e.stat().st_size for e in folder.path.rglob("*"))) != size_bytes:
+                    size_bytes, grew_s = now, time.monotonic()
+        goes_on = goes_on and time.monotonic() < grew_s + _STALLED_S
+        if not world.side_channel.all_reduce(b"y" * goes_on):
+            break
+    try:
+        if world.rank == 0:
+            copied.result(timeout=0)
+    except OSError as error:
+        return f"cannot copy {target}: {str(error) or 'the copy has stopped growing'}"
+    return ""
 
 
 def _copy(target: Path, folder: ProofFolder) -> None:
