@@ -151,3 +151,22 @@ func TestSparesLookBackAtAChipThatIsNamedAfterItHasLeftTheJob(t *testing.T) {
 	r.awaitStatus("its gradients matched")
 	r.finish(supervisor, 0, "step-50;step-60;")
 }
+
+func TestAJobThatExitsWith0InTheMiddleOfItsTrainingIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	note := filepath.Join(c.job("run").Membership.Folder, "progress")
+	s := c.supervised("--hosts h0 --need 1", `printf x >>starts; echo 1 12 0 >`+note+`; [ "$(cat starts)" = x ] || until [ -e go-on ]; do sleep 0.1; done`)
+	fixture.Must(t, s.Start())
+	s.await("starts", "xx")
+	ends := fixture.Reports("run", 12, pb.Grade_clean, nil)
+	for _, e := range ends {
+		e.GetReport().Ended = true
+	}
+	c.write(ends...)
+	fixture.Must(t, os.WriteFile(filepath.Join(c.dir, "go-on"), nil, 0o666))
+	if err := s.Wait(); err != nil || s.read("starts") != "xx" {
+		t.Errorf("%v: %s", err, s.read("supervise.log"))
+	}
+}

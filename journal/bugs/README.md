@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` started over among checkpoints](supervise-starts-over-and-destroys-checkpoints.md)
 - [`supervise` starts over if the run's folder lies directly in a mount point that is bare](supervise-starts-over-below-a-bare-mount-point.md)
 - [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](supervise-succeeds-on-one-hosts-report.md)
+- [`supervise` takes a hidden crash for a success](supervise-takes-a-hidden-crash-for-a-success.md)
 - [`supervise` trained on beside another run's suspect or verdict](supervise-ignores-other-runs.md)
 - [`supervise` trained on though two verifiers agreed against the run](supervise-trains-on-though-two-verifiers-agree.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
