@@ -135,7 +135,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A checkpoint that verifiers had refuted stayed on offer](refuted-checkpoint-stays-on-offer.md)
 - [A checkpoint that was put back stayed lost](restored-checkpoint-stays-lost.md)
 - [A checkpoint with an adapter was certified though it lacked trained weights](an-adapters-checkpoint-lacks-trained-weights.md)
+- [A chip that always gave NaN in a sharded update was never named](nan-from-a-sharded-update-is-never-named.md)
 - [A chip that always got one total's checksum wrong was never named](repeatable-checksum-error-blocks-the-job.md)
+- [A chip that always miscast its shard for FSDP2's gather passed every sample](a-wrong-cast-before-a-gather-passes-every-sample.md)
 - [A chip that damaged messages both ways was named late](chip-that-damages-both-ways-is-not-named.md)
 - [A chip that damages messages at random was named too late (narrowed, and still open)](random-message-faults-miss-the-deadline.md)
 - [A chip that had trained on one host cast no doubt when it was named](a-one-host-chip-casts-no-doubt.md)
@@ -215,6 +217,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A fused optimizer dropped the fingerprints of gradients that it had yet to read](a-fused-optimizer-drops-gradients-fingerprints.md)
 - [A generator's position that moved after a save was proved](a-position-that-moves-after-a-save-is-proved.md)
 - [A GPU's checks could not be launched for some healthy jobs](a-gpus-checks-cannot-be-launched.md)
+- [A GPU's one-off errors in products never named it](a-gpus-one-off-errors-never-name-it.md)
 - [A group that was added for weights outside the model made every later checkpoint unusable](an-added-group-makes-checkpoints-unusable.md)
 - [A grown cluster became two ledgers after a disk swap](grown-cluster-splits-after-a-disk-swap.md)
 - [A halt hid behind another name or a later attempt](a-halt-hides-behind-another-name-or-attempt.md)
@@ -301,6 +304,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Restarts hide steps from a look back, and delete the way back](restarts-hide-steps-and-ways-back.md)
 - [The dashboard advised otherwise than `status`](the-dashboard-advises-otherwise-than-status.md)
 - [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
+- [Kernels that only read a tensor ended its check at rest](kernels-that-read-hide-damage-at-rest.md)
+- [On a GPU, the budget counted checks that overlap with the step](the-clocks-count-overlapped-checks.md)
+- [Products that were not recomputed after all went unchecked](products-that-are-not-recomputed-go-unchecked.md)
+- [The stated odds did not hold for a chip that errs only in the backward pass](the-odds-were-not-the-worst-cases.md)
 - [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
@@ -737,6 +744,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [With TLS, a named host whose agent was down passed `check`](named-host-without-an-agent-passes-check.md)
 - [With TLS, a run refused its repaired chip in another host](repaired-chip-in-another-host-is-refused.md)
 - [Without a quorum the Slurm prolog passed a named host](the-prolog-passes-a-named-host.md)
+- [Without reruns, a batch of one row made a healthy host the lone suspect](a-guess-about-recomputation-makes-a-suspect.md)
 - [Without root, a verifier could not write beneath another group's folder](a-verifier-cannot-write-beneath-another-groups-folder.md)
 - [Workers got the operator's credential](workers-get-the-operators-credential.md)
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)

@@ -71,10 +71,10 @@ def test_a_job_sheds_to_the_floor_keeps_its_bits_says_so_and_restarts_with_its_c
     assert (ending.error, shed_in(ending)) == ("", [0] * REVIEWED + SHED)
     [status] = ending.ask("status")["runs"]
     now, certified = status["budget"], status["unproved"]["checkpoint"]["screening"]["budget"]
-    assert now["share"] == certified["share"] == 0.67
-    assert 0.99 <= now["odds"] == certified["odds"] < 0.991
+    assert now["share"] == certified["share"] == 0.8
+    assert now["odds"] == certified["odds"] == 0.991
     assert now["cost"] == certified["cost"] > 0
-    assert "named within 20,000, with odds of 99.0%" in ending._command("status")
+    assert "named within 20,000, with odds of 99.1%" in ending._command("status")
     again = run(tmp_path, job, 16)
     assert shed_in(again)[10:] == [0, 0, 0, 0, ALL, HASHES]
     assert ending.states | again.states == run(tmp_path, job, 16, audited=False).states

@@ -3,7 +3,8 @@
 Whole steps vary by more than the checks cost, so the clocks are around the checks themselves. On a
 CPU they are wall clocks, since the job's thread also sleeps in a check: until the check's other
 threads have woken and finished, or while the service has its core. On a GPU they are events, which
-are read once the device has passed them, and never waited for.
+are read once the device has passed them, and never waited for. They are all on the step's own
+stream. A check on another, as of FSDP2's sums, overlaps with the step and does not lengthen it.
 """
 
 import contextlib
@@ -40,8 +41,9 @@ class Stopwatch:
 
     def __init__(self, device: torch.device) -> None:
         global _running
-        self._device, self._thread = device, _Thread()
+        self._thread = _Thread()
         self._on_gpu = device.type == "cuda"
+        self._stream = torch.cuda.current_stream(device) if self._on_gpu else None
         self._spans: list[tuple[Part, Any, Any]] = []
         self._job_thread, self._beside = threading.get_ident(), self._own_threads_s()
         self._ends = [self._mark()]
@@ -101,7 +103,7 @@ class Stopwatch:
         if not self._on_gpu:  # The job goes on while another thread waits for a core.
             return wall_s() if threading.get_ident() == self._job_thread else time.thread_time()
         cuda: Any = torch.cuda
-        (event := cuda.Event(enable_timing=True)).record(cuda.current_stream(self._device))
+        (event := cuda.Event(enable_timing=True)).record(self._stream)
         return event
 
 
