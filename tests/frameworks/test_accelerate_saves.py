@@ -126,3 +126,15 @@ def test_a_start_from_a_save_that_the_audit_did_not_see_is_refused(tmp_path, ser
     assert "a save that the audit did not see" in job.train(tmp_path / "out")[0].error
     (tmp_path / "out/own").unlink()
     assert errors(job.train(tmp_path / "out")) == {""}
+
+
+def test_a_scripts_own_pruning_spares_a_save_until_it_is_no_longer_needed(tmp_path, service):
+    """Each save is asked to be deleted just once, as soon as it is written."""
+    prunes = "is_main_process and __import__('shutil').rmtree(OUT / f'step_{schedule.last_epoch}')"
+    edits = {"last_epoch}'))": f"last_epoch}}')), accelerator.{prunes}", "% 3": "% 1"}
+    edits["== 6:"] = "== int(__import__('os').environ['LAST']):"
+    job, out = by_steps(tmp_path, service, **edits), tmp_path / "out"
+    for last in 2, 4, 6:
+        assert errors(job.train(out, LAST=str(last))) == {""}
+        assert service.offer(job.run) == str(out / f"step_{last}")
+    assert not (out / "step_1").exists()

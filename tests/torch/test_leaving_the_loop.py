@@ -338,6 +338,35 @@ def test_a_first_change_by_hand_that_a_break_has_skipped_is_not_lost(tmp_path):
     assert again.error or again.first_difference(train(None, 2, audited=False)) is None
 
 
+def is_told_to_stop(me, place):
+    """In step 3 it calls `finish` before that line of its body, each of which changes something."""
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    for rows in me.steps(model, optimizer, 5, extra={"schedule": schedule}):
+        body = [
+            partial(me.gradient, lambda rows: model(rows).square().mean().backward(), rows),
+            optimizer.step,
+            optimizer.zero_grad,
+            schedule.step,
+            partial(model.module[0].bias.data.mul_, 0.5),
+            lambda: None,
+        ]
+        for number, line in enumerate(body):
+            if (NOW["step"], number) == (3, place):
+                return me.audit.finish()
+            line()
+
+
+@pytest.mark.parametrize("place", range(6))
+def test_a_loop_that_is_left_at_any_line_restarts_with_the_unbroken_bits(tmp_path, place):
+    train = partial(run, tmp_path, is_told_to_stop, ranks=2)
+    assert train(place).error == ""
+    again = train(None)
+    assert (again.error, list(again.states)) == ("", [3, 4, 5])
+    assert again.first_difference(train(None, audited=False)) is None
+
+
 class Progress:
     seen, scale = 0, 1.0
 

@@ -44,6 +44,7 @@ from replayaudit.record.files import (
 )
 from replayaudit.torch import adapters, internals
 from replayaudit.torch.adapters.accelerate_shuffles import Shuffles
+from replayaudit.torch.adapters.sparing import spare_needed_saves
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
@@ -372,6 +373,7 @@ class AuditedAccelerator(Framework):
             raise SetupError(_NO_FOLDER)
         self.audit = FrameworkAudit(self, self._accelerator.device, **options)
         atexit.register(self.audit.close)
+        spare_needed_saves(self.audit, options["folder"])
         self.audit.refuse(self._unsupported())
         return True
 

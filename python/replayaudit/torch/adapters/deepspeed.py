@@ -23,6 +23,7 @@ from replayaudit.record.files import files_in, same_place, write_file
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
+from replayaudit.torch.adapters.sparing import spare_needed_saves
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.internals import unwatched
@@ -292,6 +293,7 @@ class AuditedEngine(Framework):
         self._folder = Path(options["folder"]).absolute()
         self.audit = audit_for(self, self._engine.device, options)
         atexit.register(self.audit.close)
+        spare_needed_saves(self.audit, self._folder)
         self.audit.refuse(self.unsupported())
 
     def start(self) -> None:

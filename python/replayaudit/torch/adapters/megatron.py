@@ -24,6 +24,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import name_within, write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters.driven import Driven, audit_for
+from replayaudit.torch.adapters.sparing import spare_needed_saves
 from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.imports import wrap_in_place
@@ -165,6 +166,7 @@ class AuditedLoop(Framework):
         self._note = Path(options["folder"]).absolute() / _FIRST_SAVE
         self.audit = audit_for(self, device, options)
         atexit.register(self.audit.close)
+        spare_needed_saves(self.audit, options["folder"])
         self.audit.refuse(self._unsupported())
         optimizer.step = functools.partial(self.step, optimizer.step)
         last = self._models[-1]

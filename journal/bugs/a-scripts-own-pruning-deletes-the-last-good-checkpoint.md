@@ -1,0 +1,15 @@
+# A script's own pruning deleted the last good checkpoint
+
+**Found by** an independent review of the manual's limits. Under DeepSpeed, Megatron-Core and Accelerate, a script that keeps only its newest save left nothing to go back to.
+
+**Cause.** Only the frameworks' own deletions were followed.
+
+**Fix.** `shutil.rmtree` leaves a numbered save that the audit still needs, and notes it in the run's folder. A later pruning deletes it, also after a restart.
+
+Hard links would survive any way of deleting. They were not built: each would need a certificate of its own, the service would offer the link in place of the script's path, and some storage has none.
+
+**Test.** `test_a_scripts_own_pruning_spares_a_save_until_it_is_no_longer_needed`.
+
+**Cost.** Such a script keeps as many saves as `Trainer` does.
+
+**Left.** Another program's `rm`, and a save whose name has no number, which a script may want to rename another to.

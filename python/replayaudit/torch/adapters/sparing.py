@@ -1,0 +1,57 @@
+"""Keeps a script that prunes its own saves from deleting one that may still be needed.
+
+Such a save is deleted at a later pruning instead, even if the job has been restarted by then.
+"""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from replayaudit.digest import digest
+from replayaudit.record import checkpoint
+from replayaudit.record.files import delete_file, files_in, make_folder, read_file, write_file
+from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.imports import wrap_in_place
+
+#: In the run's folder: a file with the path of each, named by the digest of its manifest.
+_SPARED = "spared"
+
+
+def spare_needed_saves(audit: object, folder: Path | str) -> None:
+    """Follows `shutil.rmtree` for the rest of the process. `folder` is the run's."""
+    if not isinstance(audit, FrameworkAudit) or audit.verifying or audit.failure:
+        return
+    folder = Path(folder).resolve()
+
+    def delete(rmtree: Callable[..., None], path: Any, *args: Any, **kwargs: Any) -> None:
+        is_plain = isinstance(path, str | Path) and kwargs.get("dir_fd") is None
+        save = Path(path).resolve() if is_plain else folder
+        # A script may want a name without a number for its next save, as in a renaming.
+        is_numbered = any(map(str.isdigit, save.name)) and not save.is_relative_to(folder)
+        if not (is_numbered and (name := _name_of(save))):
+            return rmtree(path, *args, **kwargs)
+        for note in files_in(folder / _SPARED, "[0-9a-f]" * 32):
+            with contextlib.suppress(OSError):  # Another rank may be doing the same.
+                earlier = Path(os.fsdecode(read_file(note)))
+                if earlier != save and _name_of(earlier) != note.name:
+                    delete_file(note)
+                elif earlier != save and not audit.protects(earlier):
+                    rmtree(earlier)
+        if not audit.protects(save):
+            return rmtree(path, *args, **kwargs)
+        with contextlib.suppress(OSError):  # It then stays until somebody deletes it.
+            make_folder(folder / _SPARED)
+            write_file(folder / _SPARED / name, os.fsencode(save))
+        return None
+
+    wrap_in_place(shutil.rmtree, delete)
+
+
+def _name_of(save: Path) -> str:
+    """Another save under the same name has another. It is "" if no audit has read it back."""
+    with contextlib.suppress(OSError):
+        return digest(read_file(save / checkpoint.MANIFEST)).hex()
+    return ""
