@@ -140,12 +140,12 @@ def test_no_step_is_applied_without_what_a_callback_does_to_the_gradient(tmp_pat
     assert outcome(output, endings, version=1)[0] == expected
 
 
-#: Lightning's own average of the weights. The original run may get it wrong on rank 0.
+#: Lightning's own average of the weights. The original run may get it wrong, on all ranks alike.
 AVERAGED = """
 class Average(lightning.pytorch.callbacks.EMAWeightAveraging):
     def on_train_batch_end(self, trainer, *args):
         super().on_train_batch_end(trainer, *args)
-        if "ERRS" in os.environ and (trainer.global_rank, trainer.global_step) == (0, 4):
+        if "ERRS" in os.environ and trainer.global_step == 4:
             next(self._average_model.parameters()).data[0, 0] += float(os.environ["ERRS"])
 
     def state_dict(self):
