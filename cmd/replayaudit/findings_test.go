@@ -87,6 +87,18 @@ func TestAFaultyCPUPutsTheOtherProcessesOfItsHostInDoubt(t *testing.T) {
 	}
 }
 
+func TestStatusSaysWhatAScoreMeansForRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	reports := fixture.Reports("run", 10, pb.Grade_screened, fixture.Checkpoint(t, c.dir, 10))
+	for _, e := range reports {
+		e.Log = &pb.LogState{On: true, ScoredStep: 5}
+	}
+	c.write(reports...)
+	c.drain()
+	expect(t, "status run"+c.service, 0, "as after step 5", "REPLAYAUDIT_EVALUATIONS_ONLY_REPORTED=1")
+}
+
 func TestAFailedHostTestOutlastsItsRunsFolderAndTheNode(t *testing.T) {
 	t.Parallel()
 	r := startLoggedRun(t, everyStep("erred-")...).name(2)

@@ -16,7 +16,7 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 from tests.torch.logged_jobs import spoil
-from tests.torch.small_jobs import DDP, NOW, batch, mlp
+from tests.torch.small_jobs import DDP, NOW, batch, mlp, run
 from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
 
 
@@ -95,6 +95,11 @@ def test_an_evaluation_keeps_the_doubt_unless_it_is_declared_only_reported(
     found = looked_back(tmp_path, evaluates, declared)
     assert doubted(found) == steps
     assert all("REPLAYAUDIT_EVALUATIONS_ONLY_REPORTED=1" in found[step] for step in steps)
+
+
+def test_the_job_tells_the_service_of_its_first_score(tmp_path):
+    [status] = run(tmp_path, evaluates, (), "never").ask("status")["runs"]
+    assert status["log"]["scored_step"] == 2
 
 
 def stops_after_a_save(me, _):
