@@ -290,7 +290,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
 - [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
-- [From a linked working folder, `..` led elsewhere](dots-lead-elsewhere-from-a-linked-folder.md)
+- [`..` led elsewhere from a linked working folder](dots-lead-elsewhere-from-a-linked-folder.md)
 - [One hung mount stopped what other machines could do](one-hung-mount-stops-what-others-could-do.md)
 - [A look back believed any file of results](a-look-back-believes-any-file.md)
 - [Findings against a chip stayed with one run, or with one process](findings-against-a-chip-stay-with-one-run-or-process.md)

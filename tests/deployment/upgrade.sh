@@ -125,6 +125,7 @@ cluster() {
     local -x REPLAYAUDIT_SERVICE REPLAYAUDIT_SPOOL=$PWD/spools COORDINATOR=$(loopback):7400
     local at=$(loopback) nodes=() agents=() each supervisor
     REPLAYAUDIT_SERVICE=$at:7310,$at:7320,$at:7330
+    replayaudit ledger init --data n1 >/dev/null || true # The oldest releases have no such command.
     for each in 1 2 3; do serve $each; done
     eventually 'replayaudit ledger members'
     REPLAYAUDIT_HOST='a{rank}' expect 0 '' "${ON_THREE[@]}" ddp_audited.py
@@ -153,6 +154,7 @@ cluster() {
     rm -r n1 n2 n3 checkpoints spools supervised/{checkpoints,h?} "$XDG_STATE_HOME"
     at=$(loopback)
     REPLAYAUDIT_SERVICE=$at:7310,$at:7320,$at:7330
+    replayaudit ledger init --data n1 >/dev/null || true
     for each in 1 2 3; do serve $each; done
     cp "$work"/source/examples/supervised/* supervised
     (cd supervised && expect 0 '' replayaudit supervise supervised --hosts h0,h1,h2,h3,h4,h5 --need 4 -- ./launch.sh --faults faults.json)
