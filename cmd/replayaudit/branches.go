@@ -5,6 +5,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // branches are a run's listed checkpoints, usable or not. A run that has gone back has several with one step, and
@@ -60,4 +61,16 @@ func (b branches) laterThan(attempt, step uint32, state string) *api.CheckpointS
 		return n
 	}
 	return nil
+}
+
+// spoiltEnd returns the newest checkpoint if it is tainted, as by a full disk, and no other save has its state.
+func (b branches) spoiltEnd() []*api.CheckpointStatus {
+	n := b.newest()
+	isSaved := slices.ContainsFunc(b, func(c *api.CheckpointStatus) bool {
+		return c.Step == n.Step && c.State == n.State && c.Grade != pb.Grade_tainted
+	})
+	if n == nil || isSaved {
+		return nil
+	}
+	return []*api.CheckpointStatus{n}
 }

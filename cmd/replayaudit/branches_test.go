@@ -31,3 +31,11 @@ func TestOnlyTheStepsThatLedToTheNewestCheckpointAreTheRunsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestARunsEndIsSpoiltIfEachSaveOfItIsTainted(t *testing.T) {
+	all := branches{{Attempt: 1, Step: 9, State: "a9", Grade: pb.Grade_tainted}, {Attempt: 1, Step: 6, Grade: pb.Grade_screened}}
+	saved := append(branches{{Attempt: 2, Step: 9, State: "a9", Grade: pb.Grade_screened}}, all...)
+	if len(all.spoiltEnd()) != 1 || saved.spoiltEnd() != nil || all[1:].spoiltEnd() != nil || all[:0].spoiltEnd() != nil {
+		t.Errorf("the spoilt ends are %v, and after another save %v", all.spoiltEnd(), saved.spoiltEnd())
+	}
+}

@@ -768,3 +768,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` swapped a checkpoint that a script went back to](supervise-swaps-a-checkpoint-that-a-script-goes-back-to.md)
 - [Nobody compared Lightning's average of the weights](nobody-compares-lightnings-average.md)
 - [A script's own pruning deleted the last good checkpoint](a-scripts-own-pruning-deletes-the-last-good-checkpoint.md)
+- [`status` was healthy though the last save had failed](status-is-healthy-though-the-last-save-failed.md)
