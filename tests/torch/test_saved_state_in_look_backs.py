@@ -28,7 +28,7 @@ def averages(me, erring_host, way):
         return is_due and flip(result, 12)
 
     override("aten::sin", after=spoil_step_3)
-    net = nn.Sequential(nn.Linear(32, 32), nn.BatchNorm1d(32))
+    net = nn.Sequential(nn.Linear(32, 64), nn.BatchNorm1d(64))
     if way == "hsdp":
         mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("copy", "shard"))
         average = fully_shard(copy.deepcopy(net).requires_grad_(False), mesh=mesh)
