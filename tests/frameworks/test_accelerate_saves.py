@@ -128,13 +128,27 @@ def test_a_start_from_a_save_that_the_audit_did_not_see_is_refused(tmp_path, ser
     assert errors(job.train(tmp_path / "out")) == {""}
 
 
+def pruning(tmp_path, service, how):
+    """It saves in every step, and its rank 0 then runs `how`, in which `n` is that step."""
+    then = "last_epoch}'))\n            if n := schedule.last_epoch * accelerator.is_main_process:"
+    edits = {"last_epoch}'))": f"{then}\n                {how}", "% 3": "% 1"}
+    edits |= {"import sys": "import os, shutil, sys", "== 6:": "== int(os.environ['LAST']):"}
+    return by_steps(tmp_path, service, **edits)
+
+
 def test_a_scripts_own_pruning_spares_a_save_until_it_is_no_longer_needed(tmp_path, service):
-    """Each save is asked to be deleted just once, as soon as it is written."""
-    prunes = "is_main_process and __import__('shutil').rmtree(OUT / f'step_{schedule.last_epoch}')"
-    edits = {"last_epoch}'))": f"last_epoch}}')), accelerator.{prunes}", "% 3": "% 1"}
-    edits["== 6:"] = "== int(__import__('os').environ['LAST']):"
-    job, out = by_steps(tmp_path, service, **edits), tmp_path / "out"
-    for last in 2, 4, 6:
-        assert errors(job.train(out, LAST=str(last))) == {""}
-        assert service.offer(job.run) == str(out / f"step_{last}")
-    assert not (out / "step_1").exists()
+    job = pruning(tmp_path, service, "n > 1 and shutil.rmtree(OUT / f'step_{n - 1}')")
+    out, only = tmp_path / "out", {"REPLAYAUDIT_REPLAY_SHARE": "1e-9"}
+    assert errors(job.train(out, LAST="2", **only)) == {""}
+    assert (out / "step_1").exists()
+    for last in "4", "6":
+        assert errors(job.train(out, LAST=last, REPLAYAUDIT_REPLAY_SHARE="1")) == {""}
+    assert (out / "step_6").exists() and not (out / "step_1").exists()
+
+
+def test_a_script_that_insists_or_wants_the_name_back_has_its_folder_deleted(tmp_path, service):
+    waits = "[shutil.rmtree(e) for e in [OUT / f'step_{n - 1}'] * 2 if e.exists()]"
+    copies = "shutil.rmtree(b := OUT / 'best_f1', True), shutil.copytree(OUT / f'step_{n}', b)"
+    job = pruning(tmp_path, service, f"{waits}, {copies}")
+    assert errors(job.train(out := tmp_path / "out", LAST="3")) == {""}
+    assert [each.name for each in out.glob("step_*")] == ["step_3"]

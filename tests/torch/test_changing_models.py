@@ -9,8 +9,9 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
+from replayaudit.torch import Audit
 from replayaudit.torch.state.training import State
-from tests.torch.small_jobs import DDP, NOW, mlp, run
+from tests.torch.small_jobs import DDP, NOW, batch, mlp, run
 from tests.torch.test_whole_updates import sharded
 
 
@@ -157,3 +158,22 @@ def test_buffers_that_are_only_flagged_as_conjugate_or_negated_are_saved(tmp_pat
     for count in 2, 4:
         got = run(tmp_path, has_flagged_buffers, count, ranks=1)
         assert (got.error, got.recommended, min(got.states)) == ("", count, count - 1)
+
+
+def trains_in_stages(me, count):
+    """The first stage has a layer frozen, and each ends with an evaluation."""
+    model = net()
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    audit = Audit(model, optimizer, **me.options)
+    model[0].requires_grad_(count > 2)
+    for done in audit.steps(count):
+        me.states[done + 1] = model[2].training, model[0].bias.requires_grad
+        audit.gradient(lambda rows: model(rows).square().mean().backward())(batch(done, 0))
+        optimizer.step()
+        optimizer.zero_grad()
+        model.train(done + 1 < count)
+
+
+def test_a_later_stage_is_neither_frozen_nor_in_eval_mode_for_the_first_ones_sake(tmp_path):
+    assert run(tmp_path, trains_in_stages, 2, ranks=1).error == ""
+    assert run(tmp_path, trains_in_stages, 3, ranks=1).states == {3: [(True, True)]}

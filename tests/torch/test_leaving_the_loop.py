@@ -317,12 +317,27 @@ def leaves_after(me, last, halves_every=0, warms_up=False, count=6):
 @pytest.mark.parametrize("warms_up", [False, True])
 def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_path, warms_up):
     train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_keep=1)
-    for step in 3, 3, 5:
+    for step in 3, 5:
         left = train(step, 0, warms_up)
         assert (left.error, left.recommended) == ("", step)
     last = train(None, 0, warms_up)
     assert (last.error, list(last.states)) == ("", [5, 6])
     assert last.first_difference(train(None, 0, warms_up, audited=False)) is None
+
+
+def test_jobs_that_are_shorter_than_the_time_between_checkpoints_advance(tmp_path):
+    train = partial(run, tmp_path, leaves_after, ranks=1, checkpoint_every=10)
+    assert [min(train(step).states) for step in (3, 3, 5)] == [1, 1, 4]
+    last = train(None)
+    assert (list(last.states), last.first_difference(train(None, audited=False))) == ([6], None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="going back again might never end")
+def test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost(tmp_path):
+    train = partial(run, tmp_path, leaves_before_a_clamp, ranks=1, checkpoint_every=10)
+    train(2), train(2)
+    again = train(None)
+    assert again.error or again.first_difference(train(None, audited=False)) is None
 
 
 def test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change(tmp_path):

@@ -45,6 +45,10 @@ _CHANGED_TWICE = (
     "before step 0, so that change would count twice. Make it before `Audit(...)`. To give a "
     "restart other rates, set them in the loop's body"
 )
+_FLAG_PUT_BACK = (
+    "replayaudit: %s is frozen or trained as the run had left it, and not as the script has set it "
+    "since the audit resumed. A change that is meant for a restart belongs in the loop's body"
+)
 _LEFT = (
     "replayaudit: the script has changed %s since the audit resumed. That stands, as is right if "
     "it has drawn its first batch. Any other change counts twice, and belongs before `Audit(...)`"
@@ -126,7 +130,8 @@ class Preamble:
 
     def _put_back(self, with_rates: bool) -> None:
         state, loaded = self._state, self._loaded
-        state.flags.restore_weights()
+        if (flagged := state.flags.restore_weights()) and self._world.rank == 0:
+            log.warning(_FLAG_PUT_BACK, flagged[0])
         now = state.small_state()
         changed = [
             name

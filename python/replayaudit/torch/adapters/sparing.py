@@ -5,8 +5,9 @@ Such a save is deleted at a later pruning instead, even if the job has been rest
 
 import contextlib
 import os
+import re
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
@@ -18,21 +19,22 @@ from replayaudit.torch.imports import wrap_in_place
 
 #: In the run's folder: a file with the path of each, named by the digest of its manifest.
 _SPARED = "spared"
+_NUMBER = re.compile(r"\d+(?=[^/]*$)")
 
 
 def spare_needed_saves(audit: object, folder: Path | str) -> None:
     """Follows `shutil.rmtree` for the rest of the process. `folder` is the run's."""
     if not isinstance(audit, FrameworkAudit) or audit.verifying or audit.failure:
         return
-    folder = Path(folder).resolve()
+    folder, asked_in = Path(folder).resolve(), dict[Path, int]()
 
     def delete(rmtree: Callable[..., None], path: Any, *args: Any, **kwargs: Any) -> None:
         is_plain = isinstance(path, str | Path) and kwargs.get("dir_fd") is None
         save = Path(path).resolve() if is_plain else folder
-        # A script may want a name without a number for its next save, as in a renaming.
-        is_numbered = any(map(str.isdigit, save.name)) and not save.is_relative_to(folder)
-        if not (is_numbered and (name := _name_of(save))):
+        if not (_is_in_a_series(save, audit.saved_to) and (name := _name_of(save))):
             return rmtree(path, *args, **kwargs)
+        # A script that asks again at once is waiting for it to go.
+        insists, asked_in[save] = asked_in.get(save) == audit.lineage.step, audit.lineage.step
         for note in files_in(folder / _SPARED, "[0-9a-f]" * 32):
             with contextlib.suppress(OSError):  # Another rank may be doing the same.
                 earlier = Path(os.fsdecode(read_file(note)))
@@ -40,7 +42,7 @@ def spare_needed_saves(audit: object, folder: Path | str) -> None:
                     delete_file(note)
                 elif earlier != save and not audit.protects(earlier):
                     rmtree(earlier)
-        if not audit.protects(save):
+        if insists or not audit.protects(save):
             return rmtree(path, *args, **kwargs)
         with contextlib.suppress(OSError):  # It then stays until somebody deletes it.
             make_folder(folder / _SPARED)
@@ -48,6 +50,15 @@ def spare_needed_saves(audit: object, folder: Path | str) -> None:
         return None
 
     wrap_in_place(shutil.rmtree, delete)
+
+
+def _is_in_a_series(save: Path, saved_to: Collection[Path]) -> bool:
+    """Whether the job has saved under such a name with another number.
+
+    A script may want any other name back, to copy or move a save there.
+    """
+    series = _NUMBER.sub("0", str(save))
+    return any(each != save and _NUMBER.sub("0", str(each)) == series for each in tuple(saved_to))
 
 
 def _name_of(save: Path) -> str:

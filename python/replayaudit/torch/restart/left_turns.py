@@ -34,6 +34,9 @@ class Left(NamedTuple):
     rare: str
     #: Whether steps were left to do, or the script was interrupted.
     is_early: bool = False
+    #: Whether the job before had left its loop too, and no whole turn has been saved since. Jobs
+    #: that are shorter than the time between checkpoints would never advance by going back.
+    is_again: bool = False
 
     @classmethod
     def of(cls, path: Path) -> "Left | None":
@@ -52,12 +55,13 @@ class Left(NamedTuple):
     def way_back(self, world: World, path: Path) -> Path | None:
         """The checkpoint that a restart takes in place of that one, if any. All ranks call it."""
         before = path.parent / self.previous
-        is_usable = self.is_early and as_rank_0_sees(world, lambda: _is_whole(before))
+        must = self.is_early and not self.is_again
+        is_usable = must and as_rank_0_sees(world, lambda: _is_whole(before))
         return before if is_usable else None
 
     def refusal(self, path: Path, must_go_back: bool) -> str:
         """Why a job must take no step from that checkpoint, or ""."""
-        doubted = self.rare or "its state" * self.is_early
+        doubted = self.rare or "its state" * (self.is_early and not self.is_again)
         accept = "If it leaves only at the end of its body, set REPLAYAUDIT_RESUME to that path. "
         return doubted and (
             f"the script left its loop in the last step of {path}, and {doubted} may have missed "
@@ -72,6 +76,8 @@ def unchanged(state: State, began: Mapping[str, Any], first_settings: int) -> st
     That is any object in `extra`, and the optimizer's settings once they have ever changed, unless
     a scheduler looks after those. `began` is the small state as the turn began.
     """
+    if state.pending:
+        return "the weights"
     for name, then in sorted(began["extra"].items()):
         if whole_fingerprint(then) == whole_fingerprint(state.extra_states.get(name)):
             return f"extra[{name!r}]"

@@ -1,7 +1,6 @@
 """Saves and restores which weights are frozen, and which modules are in training mode.
 
-Only what the script has changed since it built the model is saved. So the script of a restart may
-still build it otherwise.
+Only what the loop has changed is saved. So the script of a later stage may set them otherwise.
 """
 
 from collections.abc import Mapping, Sequence
@@ -17,8 +16,10 @@ class Flags:
         self, modules: Sequence[tuple[str, nn.Module]], weights: Mapping[str, Tensor]
     ) -> None:
         self._modules, self._weights = modules, weights
-        #: As the model was built, and then also as the loop began.
-        self._first_trains, self._first_modes = [self._trains()], [self._modes()]
+        self._built_trains = self._first_trains = self._trains()
+        #: As the loop began.
+        self._first_modes = self._modes()
+        self._has_loaded_modes = False
         self._loaded: dict[str, bool] = {}
         self._loaded_modes: dict[str, bool] = {}
         #: The last modes that `changes` gave, and those by prefix.
@@ -27,17 +28,21 @@ class Flags:
         self.modes_to_save: dict[str, bool] | None = None
 
     def begin_loop(self) -> None:
-        self._first_trains[1:], self._first_modes[1:] = [self._trains()], [self._modes()]
+        self._first_trains, self._first_modes = self._trains(), self._modes()
 
     def changes(self) -> dict[str, Any]:
         """The part of a checkpoint's layout that `load` takes."""
         trains, modes = self._trains(), self._modes()
         changed = {}
-        if any(each != trains for each in self._first_trains):
-            rows = zip(self._weights, trains, *self._first_trains, strict=True)
-            changed = {name: flags[0] for name, *flags in rows if len(set(flags)) > 1}
+        if self._loaded or trains != self._first_trains or trains != self._built_trains:
+            rows = zip(self._weights, trains, self._first_trains, self._built_trains, strict=True)
+            changed = {
+                name: now
+                for name, now, first, built in rows
+                if now != first or (now and not built) or self._loaded.get(name) == now
+            }
         # A script that finds its weights unfrozen may skip its own `train` or `eval`.
-        is_moved = changed or any(each != modes for each in self._first_modes)
+        is_moved = changed or self._has_loaded_modes or modes != self._first_modes
         by_prefix = self._by_prefix(modes) if is_moved else {}
         return {
             "unfrozen": [name for name, each in changed.items() if each],
@@ -49,17 +54,21 @@ class Flags:
         self._loaded = dict.fromkeys(layout.get("unfrozen", ()), True)
         self._loaded |= dict.fromkeys(layout.get("frozen", ()), False)
         self._loaded_modes = layout.get("modes", {})
+        self._has_loaded_modes = bool(self._loaded_modes)
         self.restore_weights()
 
     def unload(self) -> None:
         """For a script's next phase, which has set the flags since that checkpoint."""
-        for weight, trains in zip(self._weights.values(), self._first_trains[0], strict=True):
+        for weight, trains in zip(self._weights.values(), self._built_trains, strict=True):
             weight.requires_grad_(trains)
-        self._loaded, self._loaded_modes = {}, {}
+        self._loaded, self._loaded_modes, self._has_loaded_modes = {}, {}, False
 
-    def restore_weights(self) -> None:
-        for name, trains in self._loaded.items():
-            self._weights[name].requires_grad_(trains)
+    def restore_weights(self) -> list[str]:
+        """Returns the names of those that it has changed."""
+        other = [n for n, each in self._loaded.items() if self._weights[n].requires_grad != each]
+        for name in other:
+            self._weights[name].requires_grad_(self._loaded[name])
+        return other
 
     def restore_modes(self) -> None:
         modes, self._loaded_modes = self._loaded_modes, {}
