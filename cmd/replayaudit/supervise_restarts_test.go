@@ -152,21 +152,35 @@ func TestSparesLookBackAtAChipThatIsNamedAfterItHasLeftTheJob(t *testing.T) {
 	r.finish(supervisor, 0, "step-50;step-60;")
 }
 
+// The job has stopped in its first attempt, which is not to have finished. Only its second start ends well.
 func TestAJobThatExitsWith0InTheMiddleOfItsTrainingIsStartedAgain(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	c.certify("run", 10, pb.Grade_clean)
-	note := filepath.Join(c.job("run").Membership.Folder, "progress")
-	s := c.supervised("--hosts h0 --need 1", `printf x >>starts; echo 1 12 0 >`+note+`; [ "$(cat starts)" = x ] || until [ -e go-on ]; do sleep 0.1; done`)
-	fixture.Must(t, s.Start())
-	s.await("starts", "xx")
-	ends := fixture.Reports("run", 12, pb.Grade_clean, nil)
-	for _, e := range ends {
-		e.GetReport().Ended = true
-	}
-	c.write(ends...)
-	fixture.Must(t, os.WriteFile(filepath.Join(c.dir, "go-on"), nil, 0o666))
-	if err := s.Wait(); err != nil || s.read("starts") != "xx" {
-		t.Errorf("%v: %s", err, s.read("supervise.log"))
+	for _, how := range []string{"it finishes", "its script ends"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			c.certify("run", 10, pb.Grade_clean)
+			end := func(attempt uint32, finished bool) {
+				reports := fixture.Reports("run", 12, pb.Grade_clean, nil)
+				for _, e := range reports {
+					e.GetReport().Ended, e.GetReport().Finished, e.GetReport().Lineage.Attempt = true, finished, attempt
+				}
+				c.write(reports...)
+				c.drain()
+			}
+			note := filepath.Join(c.job("run").Membership.Folder, "progress")
+			end(1, false)
+			fixture.Must(t, os.WriteFile(note, []byte("1 12 0 exited"), 0o666))
+			s := c.supervised("--hosts h0 --need 1", `printf x >>starts; [ "$(cat starts)" = x ] || until [ -e go-on ]; do sleep 0.1; done`)
+			fixture.Must(t, s.Start())
+			s.await("starts", "xx")
+			if end(2, how == "it finishes"); how == "its script ends" {
+				fixture.Must(t, os.WriteFile(note, []byte("2 12 0 exited"), 0o666))
+			}
+			fixture.Must(t, os.WriteFile(filepath.Join(c.dir, "go-on"), nil, 0o666))
+			if err := s.Wait(); err != nil || s.read("starts") != "xx" {
+				t.Errorf("%v: %s", err, s.read("supervise.log"))
+			}
+		})
 	}
 }

@@ -104,11 +104,13 @@ func TestAReplayerThatErrsMuchLaterVoidsNoClearance(t *testing.T) {
 func TestALeadIsOpenUntilItIsAnsweredOrTheJobHasGoneBackBeforeIt(t *testing.T) {
 	erred, elsewhere := matchOf("h1w0", 1, 1), matchOf("h1w0", 1, 6)
 	erred.GetLookBack().Differed = []*pb.Point{{Attempt: 1, Step: 7}}
+	refuted := matchOf("h1w0", 1, 1)
+	refuted.GetLookBack().Leads = []*pb.Lead{{At: &pb.Point{Attempt: 1, Step: 7}, Refuted: true}}
 	for name, each := range map[string]struct {
 		then *pb.Entry
 		open int
 	}{
-		"other steps match": {elsewhere, 1}, "it matches": {matchOf("h1w0", 1, 7), 0}, "it differs": {erred, 0},
+		"other steps match": {elsewhere, 1}, "it matches": {matchOf("h1w0", 1, 7), 0}, "it differs": {erred, 0}, "it is refuted": {refuted, 0},
 		"a proof": {certificateAt(pb.Grade_clean, 1, 10), 0}, "another beginning": {certificateAt(pb.Grade_screened, 2, 10), 0},
 	} {
 		s, lead := newSession(t), &pb.LookBack{Id: "lead", Chip: chipNamed("h1w0"), Leads: []*pb.Lead{{At: &pb.Point{Attempt: 1, Step: 7}}}}

@@ -10,12 +10,14 @@ import (
 
 const maxProgressBytes = 64
 
-// Progress is what a supervised job says of itself, in record/progress.py. It decides only how long the job is borne with.
+// Progress is what a supervised job says of itself, in record/progress.py. It bears on no checkpoint's grade.
 type Progress struct {
 	// Attempt and Step are those of its last finished step.
 	Attempt, Step uint32
 	// RescueBeats is 0, or else counts up while it writes a rescue checkpoint.
 	RescueBeats uint32
+	// HasExited says that its first rank has come to the end of its script, with no exception.
+	HasExited bool
 }
 
 // ReadProgress returns zero if there is no note that can be read.
@@ -27,6 +29,7 @@ func ReadProgress(folder string) (p Progress) {
 	if _, err := fmt.Sscan(string(data), &p.Attempt, &p.Step, &p.RescueBeats); err != nil {
 		return Progress{}
 	}
+	p.HasExited = strings.HasSuffix(strings.TrimSpace(string(data)), " exited")
 	return p
 }
 

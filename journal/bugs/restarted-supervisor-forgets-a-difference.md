@@ -6,7 +6,7 @@
 
 **Cause.** The lead was only in memory.
 
-**Fix.** It is recorded in the ledger at once. It stays open until a look back answers that step, a proof covers it, or the job goes back before it. A new supervisor follows open leads before its first start. `supervise` and `status` exit with 1 while one is open. It still withdraws nothing, since the spare may be the one that erred.
+**Fix.** It is recorded in the ledger at once. It stays open until a look back answers that step, a proof covers it, or the job goes back before it. A new supervisor follows open leads before its first start. `supervise` and `status` exit with 1 while one is open. A host that gets what the chip got closes it too, even where that clears no step; a second review found that a faulty spare otherwise failed a job that prints its accuracy. It still withdraws nothing, since the spare may be the one that erred.
 
 **Tests.** `TestANewSupervisorFollowsADifferenceThatTheLastOneHadNotConfirmed`, and `TestALeadIsOpenUntilItIsAnsweredOrTheJobHasGoneBackBeforeIt`.
 

@@ -15,7 +15,7 @@ import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from tests.torch.logged_jobs import spoil
+from tests.torch.logged_jobs import replay, spoil
 from tests.torch.small_jobs import DDP, NOW, batch, mlp, run
 from tests.torch.test_beyond_gradients import LOGGED, STEPS, looked_back
 
@@ -100,6 +100,14 @@ def test_an_evaluation_keeps_the_doubt_unless_it_is_declared_only_reported(
 def test_the_job_tells_the_service_of_its_first_score(tmp_path):
     [status] = run(tmp_path, evaluates, (), "never").ask("status")["runs"]
     assert status["log"]["scored_step"] == 2
+
+
+def test_a_step_that_rests_on_a_score_still_shows_that_its_gradient_matched(tmp_path):
+    """That outvotes a faulty spare."""
+    assert not run(tmp_path, evaluates, (), "never").error
+    kept = [each for each in replay(tmp_path, (), "never", script=evaluates) if "problem" in each]
+    assert kept and all(each["got"] == each["claimed"] for each in kept)
+    assert not any("comparedAllItLeft" in each for each in kept)
 
 
 def stops_after_a_save(me, _):

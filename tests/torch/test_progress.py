@@ -2,9 +2,12 @@
 
 import os
 import re
+import subprocess
+import sys
 import time
 from pathlib import Path
 
+import pytest
 import torch
 from torch import nn
 
@@ -61,3 +64,19 @@ def test_a_slow_rescue_outlasts_the_grace(tmp_path, service):
     done = service.command(*words, "--", *TORCHRUN, script, env=env, cwd=tmp_path)
     assert "only 2 are not named" in done.stderr
     assert (tmp_path / f"run/attempt-1-step-{NAMED_STEP - 1}/manifest.json").exists()
+
+
+@pytest.mark.parametrize(("then", "note"), [("pass", ["2 5 0 exited"]), ("1 / 0", [])])
+def test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, then, note):
+    script = f"""
+import pathlib
+from replayaudit.record.progress import Lineage, Progress
+Progress(pathlib.Path(), lambda: Lineage(attempt=2, step=5))
+{then}"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=False)
+    assert [each.read_text() for each in tmp_path.glob("progress")] == note
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the script's end")
+def test_a_script_that_exits_with_1_is_not_noted_to_have_ended_well(tmp_path):
+    test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, "exit(1)", [])

@@ -1,13 +1,16 @@
-"""Tells a supervisor how far the job is, and whether it writes a rescue checkpoint.
+"""Tells a supervisor how far the job is, if it writes a rescue checkpoint, and how it has ended.
 
 So it can tell a job that always dies at one step from an unlucky one, and kills no rescue.
 internal/notes reads the note. A thread writes it, since training must not wait for the storage.
 """
 
+import atexit
 import contextlib
+import os
+import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Lineage
@@ -15,25 +18,29 @@ from replayaudit.record.files import write_file
 
 #: How often the note changes during a rescue, and the shortest pause between two notes.
 BEAT_S, _PAUSE_S = 1.0, 0.005
+#: How long an exit waits for a note that is being written.
+_EXIT_S = 10.0
 
 
 class Progress:
-    """Without a `folder` it does nothing."""
+    """Without a `folder` it does nothing. `lineage` gives the job's."""
 
-    def __init__(self, folder: Path | None) -> None:
-        self._point, self._is_rescuing, self._changed = (0, 0), False, threading.Event()
+    def __init__(self, folder: Path | None, lineage: Callable[[], Lineage]) -> None:
+        self._lineage, self._point, self._is_rescuing = lineage, (0, 0), False
+        self._changed, self._writing, self._has_exited = threading.Event(), threading.Lock(), False
         if folder:
             work = (folder / "progress",)
             threading.Thread(None, self._keep_up, "replayaudit progress", work, daemon=True).start()
+            atexit.register(self._note_exit, *work, os.getpid())
 
-    def note(self, lineage: Lineage) -> None:
-        self._point = lineage.attempt, lineage.step
+    def note(self) -> None:
+        self._point = self._lineage().attempt, self._lineage().step
         self._changed.set()
 
     @contextlib.contextmanager
-    def rescuing(self, lineage: Lineage) -> Iterator[None]:
+    def rescuing(self) -> Iterator[None]:
         self._is_rescuing = True
-        self.note(lineage)
+        self.note()
         try:
             yield
         finally:
@@ -42,10 +49,21 @@ class Progress:
 
     def _keep_up(self, path: Path) -> None:
         beats = 0
-        while True:
+        while not self._has_exited:
             self._changed.wait(BEAT_S if beats else None)
             self._changed.clear()
             beats = beats + 1 if self._is_rescuing else 0
-            with contextlib.suppress(OSError):
-                write_file(path, b"%d %d %d" % (*self._point, beats), sync=False)
+            with self._writing, contextlib.suppress(OSError):
+                if not self._has_exited:
+                    write_file(path, b"%d %d %d" % (*self._point, beats), sync=False)
             time.sleep(_PAUSE_S)
+
+    def _note_exit(self, path: Path, pid: int) -> None:
+        """Tells a script that just ends from one that raises. A pipe may hide the exit code."""
+        if os.getpid() != pid or hasattr(sys, "last_value"):
+            return
+        self._has_exited, lineage = True, self._lineage()
+        if self._writing.acquire(timeout=_EXIT_S):
+            with contextlib.suppress(OSError):
+                write_file(path, b"%d %d 0 exited" % (lineage.attempt, lineage.step), sync=False)
+            self._writing.release()

@@ -45,6 +45,8 @@ class Tasks:
         #: and so a match counts only with a control.
         self._is_trusted = False
         self._updates = Updates()
+        #: What has matched of the step in hand. It clears nothing, but outvotes a faulty spare.
+        self._so_far = ReplayResult()
 
     def work(self, repeater: Repeater, setup: dict[str, str]) -> None:
         """Returns once no task is left. `setup` describes this process, as `preflight` does."""
@@ -55,14 +57,14 @@ class Tasks:
         for task in self._taken():
             steps = task.steps
             for step in range(steps.after + 1, steps.through + 1):
-                at = Point(attempt=steps.attempt, step=step)
+                at, self._so_far = Point(attempt=steps.attempt, step=step), ReplayResult()
                 try:
                     with self._team.agreeing():
                         if not log or log.attempt != steps.attempt:
                             log = AttemptLog(self._order, steps.attempt, self._folder)
                     result = self._replay(repeater, log, step, setup)
                 except LogError as error:
-                    result = ReplayResult(problem=_text(error))
+                    (result := self._so_far).problem = _text(error) or repr(error)
                     result.ran_otherwise = isinstance(error, RanOtherwiseError)
                     result.unmatched = isinstance(error, UnmatchedError)
                 except Exception as error:  # The model may be in mid-step, so no other can follow.
@@ -108,7 +110,9 @@ class Tasks:
                 log.check_after_sums(rank, step)
             if matches and self._speaks and not found.beyond_the_log:
                 self._updates.check(log, rank, step)
+                self._so_far.CopyFrom(result)
                 check_work_around(log, rank, step, repeater.set_up, self._only_reports)
+                self._so_far.Clear()
             needs_one = not (matches and self._is_trusted)
             controls = [*itertools.islice(log.controls(rank, step), CONTROLS)] if needs_one else []
         for control in controls:
