@@ -96,12 +96,12 @@ func TestStorageThatTakesNoOverlayIsKeptFromAVerifierToo(t *testing.T) {
 	const stack = `set -e; mount -t tmpfs none "$1"; cd "$1"; mkdir 0 1 2 u1 u2 w1 w2
 		mount -t overlay -o lowerdir=0,upperdir=u1,workdir=w1,userxattr none 1
 		mount -t overlay -o lowerdir=1,upperdir=u2,workdir=w2,userxattr none 2
-		mkdir -p 2/work/out/run/saved 2/work/out/run/proof; cd 2/work
+		mkdir -p 2/work/out/run/saved 2/work/out/run/proof 2/work/cache/data/set; cd 2/work; export HF_HOME=$PWD/cache
 		echo old | tee log >out/run/saved/shard; head -c 2000000 /dev/zero >out/large; ln -s run out/link
 		all() { find . -not -path '*/proof*' -printf '%p %s\n' | sort; }; before=$(all)
 		"$0" private-view --run out/run --output out --proof out/run/proof -- sh -ec "$2"
 		test "$(all)" = "$before"; cat out/run/proof/proved`
-	const script = `echo new >>log; mkdir out/logs; echo new >out/logs/a; seen=$(cat log out/link/saved/shard)
+	const script = `echo new >>log; echo >cache/data/set/lock; mkdir out/logs; echo new >out/logs/a; seen=$(cat log out/link/saved/shard)
 		echo new >out/large || echo new >out/run/saved/shard || rm -r out || echo "$seen" >out/run/proof/proved`
 	job := exec.Command("unshare", "--map-root-user", "--mount", "sh", "-c", stack, os.Args[0], t.TempDir(), script)
 	job.Env = append(command().Env, "REPLAYAUDIT_SPOOL="+t.TempDir())

@@ -19,7 +19,8 @@ const lustreMagic, panFSMagic, gpfsMagic = 0x0bd00bd0, 0xaad7aaea, 0x47504653
 const (
 	// A small file is copied, so that a script can go on with its log.
 	mostCopiedBytes, mostCopiedInAllBytes = 1 << 20, 256 << 20
-	// A folder with more entries stays read-only, since Linux allows a namespace 100,000 mounts.
+	// A folder with more entries stays read-only, as does the rest of so large a cache,
+	// since Linux allows a namespace 100,000 mounts.
 	mostEntries = 20_000
 )
 
@@ -29,8 +30,10 @@ func takesAnOverlay(place string) bool {
 }
 
 // cover stands in for an overlay. It puts a tmpfs on a place, in which that place's entries show, read-only.
-// New files can be made there, in the folders within it that are to be open, and in those on the way to them.
+// New files can be made there, in the folders within it that are to be open, in those on the way to them, and
+// anywhere in a cache.
 func cover(place string, open []string) error {
+	c := covering{open: open, caches: caches()} // before the place is hidden
 	real, err := unix.Open(place, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -39,12 +42,13 @@ func cover(place string, open []string) error {
 	if err := unix.Mount(source, place, "tmpfs", 0, ""); err != nil {
 		return err
 	}
-	return (&covering{open: open}).fill(fmt.Sprintf("/proc/self/fd/%d/.", real), place)
+	return c.fill(fmt.Sprintf("/proc/self/fd/%d/.", real), place)
 }
 
 type covering struct {
-	open        []string
-	copiedBytes int64
+	open, caches []string
+	entries      int
+	copiedBytes  int64
 }
 
 func (c *covering) fill(real, shown string) error {
@@ -52,6 +56,7 @@ func (c *covering) fill(real, shown string) error {
 	if err != nil || len(entries) > mostEntries {
 		return bind(real, shown)
 	}
+	c.entries += len(entries)
 	for _, entry := range entries {
 		info, err := entry.Info()
 		if err == nil {
@@ -64,6 +69,11 @@ func (c *covering) fill(real, shown string) error {
 	return nil
 }
 
+func (c *covering) opens(folder string) bool {
+	return slices.ContainsFunc(c.open, func(each string) bool { return strings.HasPrefix(each+"/", folder+"/") }) ||
+		c.entries < mostEntries && slices.ContainsFunc(c.caches, func(each string) bool { return strings.HasPrefix(folder, each+"/") })
+}
+
 func (c *covering) show(real, shown string, info fs.FileInfo) error {
 	keepTime := func() error { return os.Chtimes(shown, info.ModTime(), info.ModTime()) } // It tells inputs from outputs.
 	switch {
@@ -74,7 +84,7 @@ func (c *covering) show(real, shown string, info fs.FileInfo) error {
 		}
 		written := unix.NsecToTimeval(info.ModTime().UnixNano())
 		return cmp.Or(os.Symlink(target, shown), unix.Lutimes(shown, []unix.Timeval{written, written}))
-	case info.IsDir() && slices.ContainsFunc(c.open, func(each string) bool { return strings.HasPrefix(each+"/", shown+"/") }):
+	case info.IsDir() && c.opens(shown):
 		return cmp.Or(os.Mkdir(shown, info.Mode().Perm()|0o700), c.fill(real, shown), ignoreReadOnly(keepTime()))
 	case info.IsDir():
 		return cmp.Or(os.Mkdir(shown, 0o700), bind(real, shown))

@@ -129,14 +129,18 @@ func enter(p Places, command []string) error {
 
 // usual returns the folders where a script may be expected to write.
 func (p Places) usual(here string) []string {
-	usual := []string{p.Run, filepath.Dir(p.Run), p.Output, here, os.TempDir()}
-	for _, name := range []string{"HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"} {
-		usual = append(usual, os.Getenv(name))
+	return existing(append([]string{p.Run, filepath.Dir(p.Run), p.Output, here, os.TempDir(), os.Getenv("HOME")}, caches()...))
+}
+
+// caches returns the folders in which libraries take locks and build things, at any depth.
+func caches() (folders []string) {
+	for _, name := range []string{"TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME", "HF_DATASETS_CACHE"} {
+		folders = append(folders, os.Getenv(name))
 	}
-	for _, cache := range []string{".cache/torch_extensions", ".triton/cache"} {
-		usual = append(usual, filepath.Join(cmp.Or(os.Getenv("HOME"), "/"), cache))
+	for _, name := range []string{".cache/huggingface", ".cache/torch_extensions", ".triton"} {
+		folders = append(folders, filepath.Join(cmp.Or(os.Getenv("HOME"), "/"), name))
 	}
-	return existing(usual)
+	return existing(folders)
 }
 
 // scratchPlaces returns the folders that get an overlay. None is within another.

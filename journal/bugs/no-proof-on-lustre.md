@@ -6,7 +6,7 @@
 
 **Cause.** A verifier's view put an overlay on the run's, working and home folders, and one refusal ended it.
 
-**Fix.** On Lustre, GPFS and PanFS, or after EINVAL, the folder is covered by a tmpfs. Its entries are bound there read-only, and small files are copied so that a log can go on. The run's, output and cache folders, and those on the way to them, are covered likewise.
+**Fix.** On Lustre, GPFS and PanFS, or after EINVAL, the folder is covered by a tmpfs. Its entries are bound there read-only, and small files are copied so that a log can go on. The run's and output folders, and those on the way to them, are covered likewise. So are caches, at any depth: a review of the fix found that `datasets` could not take its lock.
 A tree of links would also let a script delete files, but the audit resolves paths and follows no link in a checkpoint.
 
 **Test.** `TestStorageThatTakesNoOverlayIsKeptFromAVerifierToo`. No real Lustre or GPFS has been tried.
