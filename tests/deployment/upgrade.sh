@@ -151,7 +151,8 @@ cluster() {
 
     say "Restore a backup of old nodes, and drain old spools into it"
     use old
-    rm -r n1 n2 n3 checkpoints spools supervised/{checkpoints,h?} "$XDG_STATE_HOME"
+    rm -r n1 n2 n3 "$XDG_STATE_HOME"
+    eventually 'rm -rf checkpoints spools supervised/checkpoints supervised/h?' # The last job's agents may still write there.
     at=$(loopback)
     REPLAYAUDIT_SERVICE=$at:7310,$at:7320,$at:7330
     replayaudit ledger init --data n1 >/dev/null || true
