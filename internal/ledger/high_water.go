@@ -40,6 +40,11 @@ func (h highWater) isBeyond(disk *diskState) bool {
 // a ledger that the nodes have since left, as by a restore. A disk that was just restored or begun leaves theirs.
 func checkHighWater(rs reports, names []string, best report) error {
 	var stayed, left []string
+	// A mark that is only slow may be all that can tell. One that has been read stands in for the others.
+	if i := slices.IndexFunc(names, func(name string) bool { return rs[name].HighWaterUnread }); i >= 0 &&
+		!rs.any(func(r report) bool { return r.HighWater.History != "" }) {
+		return fmt.Errorf("%s cannot read its high-water mark yet, and no node has one: mend its XDG_STATE_HOME, which hangs", names[i])
+	}
 	for _, name := range names {
 		switch mark := rs[name].HighWater; {
 		case mark.isBeyond(best.DiskState):
@@ -101,20 +106,25 @@ func (file *highWaterFile) use(do func() error) error {
 	}
 }
 
-// loadHighWater reads the mark that an earlier process left.
+// loadHighWater reads the mark that an earlier process left. If that takes too long the node goes on, and says in its
+// reports that the mark is unread until it comes.
 func (l *Ledger) loadHighWater() {
-	var mark highWater
+	l.highWaterUnread = true
 	err := l.highWaterFile.use(func() error {
+		var mark highWater
 		f, err := os.Open(l.cfg.HighWaterFile)
-		if err != nil {
-			return err
+		if err == nil {
+			err = json.NewDecoder(f).Decode(&mark) // The end of a longer one may follow.
+			f.Close()
 		}
-		defer f.Close()
-		return json.NewDecoder(f).Decode(&mark) // The end of a longer one may follow.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.highWaterUnread = false; err == nil && l.highWater == (highWater{}) {
+			l.highWater = mark
+		}
+		return err
 	})
-	if err == nil {
-		l.highWater = mark
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.cfg.Log.Warn("ledger: cannot read its high-water mark, so it cannot tell whether the disks were rolled back", "err", err)
 	}
 }

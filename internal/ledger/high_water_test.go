@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -129,17 +128,36 @@ func TestPlanBootstrapTakesNoLedgerThatTheNodesHaveLeft(t *testing.T) {
 	}
 }
 
+// hangMarks puts pipes in place of the nodes' marks, since to open one waits for its other end. It returns the marks.
+func hangMarks(nodes ...*node) (marks [][]byte) {
+	for _, n := range nodes {
+		mark, _ := os.ReadFile(n.HighWaterFile)
+		must(os.RemoveAll(n.HighWaterFile))
+		must(syscall.Mkfifo(n.HighWaterFile, 0o600))
+		marks = append(marks, mark)
+	}
+	return marks
+}
+
 func TestNodesStartAndStopThoughTheirMarksHang(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	for _, n := range c.nodes { // To open a pipe waits for its other end.
-		must(os.MkdirAll(filepath.Dir(n.HighWaterFile), 0o700))
-		must(syscall.Mkfifo(n.HighWaterFile, 0o600))
-	}
-	c.start(c.nodes...)
-	c.awaitReady(c.nodes...)
+	c := startCluster(t, 3)
 	c.nodes[0].write("first")
-	c.kill(c.nodes[1:]...)
-	c.start(c.nodes[1:]...)
+	c.stop(c.nodes...)
+	hangMarks(c.nodes[1:]...)
+	c.start(c.nodes...)
 	c.expect("first", c.nodes...)
+	c.kill(c.nodes[0], c.nodes[1]) // The third must stop, to compare disks.
+	c.start(c.nodes[0], c.nodes[1])
+	c.expect("first", c.nodes...)
+}
+
+func TestRolledBackDisksWaitForAMarkThatIsSlow(t *testing.T) {
+	t.Parallel()
+	c, _ := rolledBack(t, 1)
+	n, marks := c.nodes[0], hangMarks(c.nodes...)
+	c.start(n)
+	n.awaitReason("cannot read its high-water mark yet")
+	must(os.WriteFile(n.HighWaterFile, marks[0], 0o600))
+	n.awaitReason("older than the ledger")
 }

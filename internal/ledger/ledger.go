@@ -48,8 +48,8 @@ type Ledger struct {
 	callers       map[Peer]time.Time // when each last fetched our report
 	reaches       map[string]raftID  // as in report; replaced, never changed
 	// These are as in report.
-	highWater                highWater
-	keepsHighWater, mayBegin bool
+	highWater                                 highWater
+	keepsHighWater, highWaterUnread, mayBegin bool
 }
 
 // Status is a node's own view of itself and the cluster. It may be stale.

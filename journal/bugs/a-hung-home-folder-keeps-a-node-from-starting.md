@@ -6,8 +6,10 @@
 
 **Cause.** The mark was read and written without a time limit.
 
-**Fix.** A read or write that takes 5 s counts as failed, with the same warning. No other begins until it has returned.
+**Fix.** A node goes on after 5 s, and begins no other read or write until that one has returned. A cold start needs some node's mark, or else waits for all that are unread, and says so.
 
-**Test.** `TestNodesStartAndStopThoughTheirMarksHang`.
+Our first fix took a slow mark for none. A second review showed that nodes which share a slow home folder then served rolled-back disks, and lost a verdict.
 
-**Cost.** A node whose mark takes over 5 s to read cannot tell that the disks were rolled back. The other nodes' marks still can.
+**Test.** `TestNodesStartAndStopThoughTheirMarksHang`, `TestRolledBackDisksWaitForAMarkThatIsSlow`.
+
+**Cost.** While some marks hang, only the others can tell of a rollback. If all hang, a cold start takes an override.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing told a running job that a later start had gone on with its training.
 
-**Fix.** Before a job begins an attempt, has a framework save, reads a save back or reports one, rank 0 reads the folder's note of the newest launch. If a later one goes on with the same training, all ranks stop with `SupersededError`. A second job that began from step 0 stops nobody: its checkpoints are kept, and `status` warns. The judge also knows each certificate's launch, and takes attempts that mingle as unheard.
+**Fix.** Before a job begins an attempt, has a framework save, reads a save back or reports one, rank 0 reads the folder's note of the newest launch that has done a step. So does an exact job that rejoins. If a later one goes on with the same training, all ranks stop with `SupersededError`. A second job that began from step 0 stops nobody: its checkpoints are kept, and `status` warns. Nor does a start that trains nothing, as for an export: our first fix let that stop a healthy job. The judge also knows each certificate's launch, and takes attempts that mingle as unheard.
 
 **Test.** `test_a_job_that_wakes_after_its_successor_stops_before_it_reports_or_prunes`.
 

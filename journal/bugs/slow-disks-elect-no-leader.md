@@ -6,7 +6,7 @@
 
 **Cause.** A candidate waits 1 to 1.8 s for votes, and each voter must first sync its own.
 
-**Fix.** A candidate stops raft's clock for as long as its own vote took to sync.
+**Fix.** A candidate stops raft's clock for as long as its own vote took to sync, up to 5 s. Without that bound, one stall of 40 s kept the cluster down for 40 s more.
 
 **Test.** `TestOnlyACandidateWaitsForDisksAsSlowAsItsOwn`.
 

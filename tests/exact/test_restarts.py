@@ -493,18 +493,23 @@ def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     assert (told.first_attempt, told.chips) == (2, second.chips + third.chips)  # for older nodes
 
 
-@pytest.mark.parametrize("goes_on", [True, False])
-def test_a_job_that_wakes_after_its_successor_stops_before_it_reports_or_prunes(tmp_path, goes_on):
+@pytest.mark.parametrize(
+    "other", ["goes on", "goes on while it rejoins", "begins again", "trains nothing"]
+)
+def test_a_job_that_wakes_after_its_successor_stops_before_it_reports_or_prunes(tmp_path, other):
     folder, job = tmp_path / "r", {"workers_per_host": 1, "checkpoint_every": 2}
+    goes_on, steps = other.startswith("goes on"), 2 if other == "trains nothing" else 6
 
     def hang(line):
         if line["kind"] == "checkpoint" and line["step"] == 4 and next(turn) == 0:
-            resume = folder / "attempt-1-step-2" if goes_on else "from-scratch"
-            train({"id": "r", "folder": str(folder), "hosts": 4, "steps": 6, **job, **same},
+            resume = folder / "attempt-1-step-2" if other != "begins again" else "from-scratch"
+            train({"id": "r", "folder": str(folder), "hosts": 4, "steps": steps, **job, **same},
                   tmp_path / "others", resume=resume)  # fmt: skip
+            if other.endswith("rejoins"):
+                raise PeerLostError("a host is lost")
 
     turn, same = itertools.count(), {"features": ["momentum"]}
     with pytest.raises(SupersededError) if goes_on else contextlib.nullcontext():
-        Run(tmp_path, steps=12, watch=hang, **job)
-    assert (folder / "attempt-2-step-6").exists()
+        Run(tmp_path, steps=12, watch=hang, on_worker_loss="rejoin", **job)
+    assert (folder / "attempt-2-step-6").exists() == (steps == 6)
     assert (folder / "attempt-1-step-12").exists() != goes_on

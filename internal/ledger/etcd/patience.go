@@ -8,6 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// maxPatience keeps one long stall from holding up the next election as long again.
+const maxPatience = 5 * time.Second
+
 // patientCandidate stops raft's clock for as long as its own vote took to sync, since the voters must now sync theirs.
 // On disks that are slower than the election's timeout, every candidate would otherwise give up before the first answer.
 type patientCandidate struct {
@@ -28,7 +31,7 @@ func (p *patientCandidate) Save(state raftpb.HardState, entries []raftpb.Entry) 
 	err := p.Storage.Save(state, entries)
 	if took := time.Since(began); state.Term > p.term && state.Vote == p.self && took > p.tick {
 		p.ticker.Stop()
-		time.AfterFunc(took, func() { p.ticker.Reset(p.tick) })
+		time.AfterFunc(min(took, maxPatience), func() { p.ticker.Reset(p.tick) })
 	}
 	p.term = max(p.term, state.Term)
 	return err

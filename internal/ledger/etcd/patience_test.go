@@ -11,7 +11,7 @@ import (
 
 type slowLog struct{ storage.Storage }
 
-func (slowLog) Save(raftpb.HardState, []raftpb.Entry) error { time.Sleep(3 * time.Second); return nil }
+func (slowLog) Save(raftpb.HardState, []raftpb.Entry) error { time.Sleep(time.Minute); return nil }
 
 func TestOnlyACandidateWaitsForDisksAsSlowAsItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -20,7 +20,7 @@ func TestOnlyACandidateWaitsForDisksAsSlowAsItsOwn(t *testing.T) {
 		for i, state := range []raftpb.HardState{{Term: 1, Vote: 2}, {Term: 2, Vote: 1}, {Term: 2, Vote: 1, Commit: 9}, {}} {
 			must(t, p.Save(state, nil))
 			saved := time.Now()
-			if <-p.ticker.C; (time.Since(saved) > 3*time.Second) != (i == 1) {
+			if <-p.ticker.C; (time.Since(saved) > maxPatience) != (i == 1) || time.Since(saved) > maxPatience+tick {
 				t.Errorf("after %v the next tick took %v", state, time.Since(saved))
 			}
 		}

@@ -103,6 +103,7 @@ class Audit:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:
             raise ValueError(f"{resume} was written without the audit, so it cannot be trusted")
+        self._has_begun = False  # an attempt of its own
         self._side_channel: SideChannel | None = None
         self._stepper: Stepper | None = None
         self._world: ExactWorld | None = None  # the last that formed
@@ -128,6 +129,9 @@ class Audit:
             OSError: On every rank, if the run's folder cannot be read or written.
         """
         world, on_disk = self._form(group)
+        # A job that has trained may have waited long for a lost host.
+        if not on_disk and world.side_channel.all_reduce(b"!" * self._has_begun, max):
+            world.stop_if_superseded(since=world.lineage.attempt)
         try:
             admit(world, self._settings)
         except StoppedError as stop:
@@ -143,6 +147,7 @@ class Audit:
         self._meet_convicted(world, world.named - barred)
         self._stepper = Stepper(world, self._settings, self._sampling, open_claims, on_disk)
         rendezvous.begin_attempt(world)
+        self._has_begun = True
         reporting.start_heartbeat(world)
         # The data has changed since this checkpoint. Save it again under the new attempt, or the
         # next restart would go back to the abandoned branch.

@@ -27,6 +27,7 @@ _DIGEST_BYTES = 16
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
     """Checks with a tally that all ranks agree on what was saved, and reports it."""
     world.stop_if_superseded()
+    _note_trained(world)
     own_path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
     failed = not all(file.matches for file in saved.files)
     if world.rank == 0 and failed and saved.path == str(own_path):
@@ -52,6 +53,11 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
             world.folder.note_ledger(feedback.attempt, feedback.history)
         if not failed:
             world.folder.note_reported(world.lineage)
+
+
+def _note_trained(world: World) -> None:
+    if world.rank == 0:
+        world.folder.note_trained(world.first_attempt, world.lineage)
 
 
 def report_alone(world: World, saved: Checkpoint) -> None:
@@ -95,6 +101,7 @@ def start_heartbeat(world: World) -> None:
                 return
             report(world, chips_counted=0)
             world.newly_named = admission.news_of_named(world)
+            _note_trained(world)
 
     if world.rank == 0:
         world.folder.note_training(world.lineage.attempt)

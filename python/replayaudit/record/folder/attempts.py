@@ -65,6 +65,7 @@ class Attempts:
         self._spools, self._launches = self.path / "spools", self.path / "launches"
         self._make_folders()
         self._shared_service, self._plain, self._history = "", False, ""
+        self._trained_since = 0
         self.upkeep = Upkeep(self.path)
 
     def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
@@ -128,13 +129,27 @@ class Attempts:
         first = min(attempts_of(resumed)) or attempt
         write_file(self._launches / "newest", b"%d %d" % (attempt, first))
 
-    def has_successor(self, first_attempt: int, lineage: Lineage) -> bool:
-        """Whether a later launch than that one has gone on with the same training."""
+    def note_trained(self, first_attempt: int, lineage: Lineage) -> None:
+        """Makes a launch the successor of earlier ones, once it has done a step of its own."""
+        loaded = max((p.step for p in lineage.ancestors if p.attempt < first_attempt), default=0)
+        if self._trained_since < first_attempt and lineage.step > loaded:
+            with contextlib.suppress(OSError):  # The next call tries again.
+                if self._newest_that_trained()[0] < first_attempt:
+                    noted = first_attempt, min(attempts_of(lineage))
+                    write_file(self._launches / "trained", b"%d %d" % noted, sync=False)
+                self._trained_since = first_attempt
+
+    def has_successor(self, attempt: int, lineage: Lineage) -> bool:
+        """Whether a launch that began after an attempt has gone on with the same training."""
+        newest, first = self._newest_that_trained()
+        return attempt < newest and first == min(attempts_of(lineage))
+
+    def _newest_that_trained(self) -> tuple[int, int]:
         try:
-            attempt, first = map(int, read_file(self._launches / "newest").split())
+            attempt, first = map(int, read_file(self._launches / "trained").split())
         except (OSError, ValueError):  # A job may outlast its storage.
-            return False
-        return 0 < first_attempt < attempt and first == min(attempts_of(lineage))
+            return 0, 0
+        return attempt, first
 
     def note_shared_service(
         self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False, history: str = ""
