@@ -149,7 +149,9 @@ class TorchTitan(Asker):
 
 
 class Megatron(Asker):
-    saves, loader = "iter_{}", ("megatron.core.dist_checkpointing", "load")
+    saves = "iter_{}"
+    #: The first thing that `load` calls. The audit wraps `load` itself in place.
+    loader = "megatron.core.dist_checkpointing.serialization", "verify_checkpoint_and_load_strategy"
 
     def script(self, root):
         asks = """main.__globals__.update(STEPS=3, SAVE_EVERY=1)
