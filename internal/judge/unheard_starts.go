@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -74,8 +75,9 @@ func (u *unheardStarts) apply(e *pb.Entry, ls *launches) (from uint32, isNews bo
 	} else if i, known := slices.BinarySearch(u.unattributed, c.Attempt); c.Launch == nil && !known {
 		u.unattributed, isNews = slices.Insert(u.unattributed, i, c.Attempt), true
 	}
-	if i, found := ls.find(cmp.Or(c.GetLaunch(), from)); found && ls.all[i].count == 0 && c.Chips > chipsPerPart && (c.Launch == nil || *c.Launch > 0) {
-		ls.all[i].count, isNews = int(c.Chips), true
+	// A later start that certifies a checkpoint again gives its own size.
+	if i, found := ls.find(cmp.Or(c.GetLaunch(), from)); found && isNews && ls.all[i].count == 0 && c.Chips > chipsPerPart && !checkpoint.IsMoved(c.Path) {
+		ls.all[i].count = int(c.Chips)
 	}
 	if first := listed(c)[0].attempt; (c.Given || c.TakenAsGiven && !isCutShort(c)) && c.Earned != pb.Grade_tainted && u.given == 0 {
 		u.given, from, isNews = first, 0, true

@@ -122,6 +122,25 @@ func TestAnEarlierReleasesListIsWholeOnlyWithAsManyChipsAsItsCertificate(t *test
 	}
 }
 
+func TestALargerStartThatMovesACheckpointSaysNothingOfItsLaunchsSize(t *testing.T) {
+	s := newSession(t)
+	s.send(savedIn(1, launchOn(1, []string{"h0w0"}))...)
+	for _, ev := range savedIn(1, nil) {
+		r := ev.GetReport()
+		r.Chips, r.ChipsCounted, r.Checkpoint.Path = 2*chipsPerPart, 2*chipsPerPart, "/saved/replayaudit-previous/step-10/1-10"
+		s.send(ev)
+	}
+	for _, e := range s.ledger { // As an earlier release wrote them.
+		if c := e.GetCertificate(); c != nil {
+			c.Launch = nil
+		}
+	}
+	s.failover()
+	if s.accuse("h9999w0"); s.judge.Doubtful().Checkpoints > 0 {
+		t.Error(s.judge.Doubtful().Newest.Doubt.Reason)
+	}
+}
+
 func TestACertificateWaitsAMomentForTheRestOfItsList(t *testing.T) {
 	for _, restComes := range []bool{true, false} {
 		s, part := newSession(t), launchOn(1, []string{"h0w0"})
