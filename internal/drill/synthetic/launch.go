@@ -41,6 +41,7 @@ func (j *Job) newLaunch() *launch {
 	}
 	chips := len(j.slots) * j.WorkersPerHost
 	l := &launch{Parts: make([][]byte, min((chips+chipsPerPart-1)/chipsPerPart, len(j.slots))), SlotOf: j.slotOf, WorkersPerHost: j.WorkersPerHost}
+	head.ChipCount = uint32(chips)
 	l.Head, _ = proto.Marshal(head)
 	for p := range l.Parts {
 		l.Parts[p] = make([]byte, 0, chipIDBytes*min(chips/len(l.Parts)+1, maxChipsPerPart))
