@@ -4,7 +4,7 @@
 
 **Cause.** A checkpoint listed only the weights that had been unfrozen, and had the modes only then.
 
-**Fix.** `Flags` saves each change of either that the loop has made, in both directions. At first it also saved what was frozen before the loop, and an evaluation's mode at the plan's end; an independent review showed that both overruled a later stage's script. The same mistake, reversed, had a script's next phase lose what it had set since the last checkpoint; that now stands. A turn that was left is saved with the modes that it began with, as scripts call `eval` before `finish`.
+**Fix.** `Flags` saves each change of either that the loop has made, in both directions. At first it also saved what was frozen before the loop, and an evaluation's mode at the plan's end; an independent review showed that both overruled a later stage's script. The same mistake, reversed, had a script's next phase lose what it had set since the last checkpoint; that now stands. The step log says which flags a restart took, and a verifier takes the same: without that, a review had a healthy second phase withdrawn. A turn that was left is saved with the modes that it began with, as scripts call `eval` before `finish`.
 
 **Test.** `tests/torch/test_changing_models.py`, with drawn changes in every step.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The audit noticed this in the first turn, but objected only at the restart.
 
-**Fix.** The job is refused as its first turn ends, if a count in `extra` moves before the loop and after the gradient, but not in between. The mended script then begins anew, since checkpoint 0 is a batch ahead too.
+**Fix.** The job is refused after two turns, or before an earlier checkpoint, if a count in `extra` moves before the loop and after each gradient, but not in between. By one turn alone, a count of evaluations was refused too. The mended script then begins anew, since checkpoint 0 is a batch ahead too.
 
 Saving the position as the gradient ends was thought through, and not built. At an epoch's end torchdata's loader would then give an empty epoch, and a draw that uses a global generator would get other numbers.
 

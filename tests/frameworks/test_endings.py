@@ -8,7 +8,7 @@ import torch
 from replayaudit.settings import OFFERED
 from tests.frameworks import test_deepspeed_restarts as deepspeed
 from tests.frameworks.test_lightning import SCRIPT
-from tests.support.framework_jobs import Job, edited
+from tests.support.framework_jobs import Job, edited, fault
 from tests.torch import test_trainer_epochs as trainer
 
 RESTART = {"REPLAYAUDIT_RESUME": "recommended"}
@@ -80,3 +80,41 @@ def test_deepspeed_leaves_the_schedule_out_only_of_its_base(tmp_path, service):
         assert job.train(tmp_path / "out", 1, BATCHES=batches, ASKS=asks)[0].error == ""
     assert (tmp_path / "began").read_text() == "2"
     assert len({(tmp_path / each / "losses.json").read_text() for each in ("plain", "out")}) == 1
+
+
+def ends_after_a_restart_in_a_last_batch(tmp_path, service, callback, validates_every):
+    """The weights of the unbroken job, and of one that goes on from its first epoch's last step."""
+    validates = "def validation_step(self, *_):\n        self.log('v', 1.0)\n\n    def configure_"
+    edits = {
+        "def configure_": validates,
+        "shuffle=True))": "shuffle=False), DataLoader(TEXT[:2]))",
+        "log_every_n_steps=1": f"check_val_every_n_epoch={validates_every}",
+    }
+    saver = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+    job, out = fit_with(tmp_path, service, f"{saver}, {callback}", **edits), tmp_path / "out"
+    for given in "", str(out / "step=1.ckpt"):
+        if error := job.train(out, REPLAYAUDIT_RESUME=given)[0].error:
+            pytest.fail(error)
+        yield torch.load(out / "weights.pt")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning skips that epoch's end")
+@pytest.mark.parametrize(
+    ("callback", "validates_every"), [("EarlyStopping('v', patience=1)", 1), ("", 2)]
+)
+def test_a_restart_from_an_epochs_last_batch_has_the_unbroken_weights(
+    tmp_path, service, callback, validates_every
+):
+    ends = ends_after_a_restart_in_a_last_batch(tmp_path, service, callback, validates_every)
+    torch.testing.assert_close(*ends, rtol=0, atol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning takes another name")
+def test_training_that_was_given_up_leaves_nothing_under_the_name_of_the_last(tmp_path, service):
+    job = fit_with(tmp_path, service, "ModelCheckpoint(sys.argv[1], save_last=True)", 3)
+    job.train(out := tmp_path / "out", faults=[fault(2)], REPLAYAUDIT_REPORT_ONLY="1")
+    anew = job.train(out, REPLAYAUDIT_RESUME="from-scratch", REPLAYAUDIT_HOST="new{rank}")
+    if anew[0].error or not job.named:
+        pytest.fail(anew[0].error or "the fault did not strike")
+    last = torch.load(out / "last.ckpt")["state_dict"]
+    torch.testing.assert_close(last, torch.load(out / "weights.pt"), rtol=0, atol=0)

@@ -1,6 +1,8 @@
 """A restart has what the loop did to its model and its loader, or the job is refused."""
 
+import contextlib
 import copy
+import os
 import random
 from functools import partial
 
@@ -81,7 +83,7 @@ def test_restarts_keep_what_the_loop_has_frozen_and_switched(tmp_path, seed):
 
 
 def thaws_between_phases(me):
-    model = mlp()
+    model = sharded(mlp())
     optimizer = torch.optim.SGD(model.parameters(), 0.5)
     for first, count in (0, 2), (2, 4):
         model.requires_grad_(True)
@@ -97,6 +99,19 @@ def test_a_next_phase_keeps_what_the_script_has_thawed_since_the_checkpoint(tmp_
     train = partial(run, tmp_path, thaws_between_phases, ranks=1)
     got, oracle = train(), train(audited=False)
     assert (got.error, got.states[4]) == ("", oracle.states[4])
+
+
+def proves_thawing(me):
+    os.environ["REPLAYAUDIT_HOST"] = f"v{me.rank}"
+    with contextlib.suppress(SystemExit):
+        thaws_between_phases(me)
+
+
+def test_such_a_phase_is_proved_from_the_copy_that_has_the_earlier_flags(tmp_path):
+    got = run(tmp_path, thaws_between_phases, ranks=2)
+    for name in "attempt-1-step-2", "attempt-2-step-4":
+        assert run(tmp_path, proves_thawing, ranks=2, verify=str(got.folder / name)).error == ""
+        assert (got.folder / f"{name}-verified/proved").exists()
 
 
 def evaluates_before_finish(me, count):

@@ -1,5 +1,6 @@
 """Only the loop's owner says that a run has finished, and plain `deliver` needs that."""
 
+import os
 import signal
 import socket
 import subprocess
@@ -8,6 +9,7 @@ import pytest
 import torch
 
 from replayaudit.torch.leaving import Signals
+from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 
@@ -74,3 +76,17 @@ def test_an_event_loop_keeps_its_descriptor_and_a_handler_then_counts_as_a_signa
         signal.signal(signal.SIGUSR1, before[1])
     assert kept == writer.fileno()
     reader.close(), writer.close()
+
+
+def signals_a_child(_rank, _coordinator):
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signals = Signals()
+    if not (child := os.fork()):
+        signal.raise_signal(signal.SIGTERM)
+        os._exit(0)
+    os.waitpid(child, 0)
+    return signals.may_have_come()
+
+
+def test_a_signal_to_a_forked_child_is_not_the_jobs():
+    assert list(on_ranks(1, signals_a_child)) == [False]

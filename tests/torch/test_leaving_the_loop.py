@@ -296,12 +296,12 @@ def test_a_run_that_was_left_in_its_last_turn_gets_more_steps_only_by_a_persons_
     assert (ordered.error, list(ordered.states)) == ("", [4, 5, 6])
 
 
-def leaves_after(me, last, halves_every=0, warms_up=False, count=6):
+def leaves_after(me, last, halves_every=0, warms_up=False):
     """It sets its rate by hand, unless it `warms_up`."""
     model = DDP(mlp())
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
     extra = {"schedule": LinearLR(optimizer, total_iters=1)} if warms_up else {}
-    for rows in me.steps(model, optimizer, count, extra=extra):
+    for rows in me.steps(model, optimizer, 6, extra=extra):
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
         optimizer.zero_grad()
@@ -316,6 +316,17 @@ def leaves_after(me, last, halves_every=0, warms_up=False, count=6):
 
 @pytest.mark.parametrize("warms_up", [False, True])
 def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_path, warms_up):
+    train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_every=10)
+    for step in 3, 4:
+        left = train(step, 0, warms_up)
+        assert (left.error, left.recommended) == ("", step)
+    last = train(None, 0, warms_up)
+    assert (last.error, list(last.states)) == ("", [5, 6])
+    assert last.first_difference(train(None, 0, warms_up, audited=False)) is None
+
+
+@pytest.mark.parametrize("warms_up", [False, True])
+def test_the_checkpoint_before_a_left_turn_is_kept_for_the_restart(tmp_path, warms_up):
     train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_keep=1)
     for step in 3, 5:
         left = train(step, 0, warms_up)
@@ -332,18 +343,18 @@ def test_jobs_that_are_shorter_than_the_time_between_checkpoints_advance(tmp_pat
     assert (list(last.states), last.first_difference(train(None, audited=False))) == ([6], None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="going back again might never end")
 def test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost(tmp_path):
     train = partial(run, tmp_path, leaves_before_a_clamp, ranks=1, checkpoint_every=10)
-    train(2), train(2)
+    train(5), train(5)
     again = train(None)
     assert again.error or again.first_difference(train(None, audited=False)) is None
 
 
 def test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change(tmp_path):
     train = partial(run, tmp_path, leaves_after, ranks=2)
-    assert train(6, 2).error == ""
-    assert "the optimizer's settings may have missed" in train(None, 2, False, 8).error
+    assert train(3, 2).error == ""
+    assert train(4, 2).error == ""  # It has not changed in this start.
+    assert "the optimizer's settings may have missed" in train(None, 2).error
 
 
 def test_a_first_change_by_hand_that_a_break_has_skipped_is_not_lost(tmp_path):
@@ -460,6 +471,22 @@ def test_a_stateful_loader_in_a_zip_is_refused_before_it_is_saved(tmp_path):
     assert not list(got.folder.glob("attempt-*-step-[1-9]"))
     mended = run(tmp_path, draws_from_a_loader, None, "in the body", ranks=2)
     assert (mended.error, mended.states[1]) == ("", [1, 1])
+
+
+def evaluates_first(me):
+    model, progress = mlp(), Progress()
+    optimizer = torch.optim.SGD(model.parameters())
+    audit = Audit(model, optimizer, extra={"progress": progress}, **me.options)
+    progress.seen += 1
+    for done in audit.steps(3):
+        audit.gradient(lambda rows: model(rows).sum().backward())(batch(done, 0))
+        optimizer.step()
+        optimizer.zero_grad()
+        progress.seen += done % 4 == 0
+
+
+def test_a_count_that_moves_before_the_loop_and_then_seldom_is_no_loader(tmp_path):
+    assert run(tmp_path, evaluates_first, ranks=1).error == ""
 
 
 def test_a_loader_that_is_drawn_from_in_the_body_goes_on_with_its_next_batch(tmp_path):

@@ -68,7 +68,15 @@ class Signals:
 @functools.cache
 def _sockets_of(_pid: int) -> tuple[socket.socket, socket.socket]:
     """They are never closed, or a signal might be written into a file that has got that number."""
-    return socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    reader, writer = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+
+    def leave_out_child() -> None:
+        """A pool ends its workers by a signal, which is not the job's."""
+        if (found := signal.set_wakeup_fd(-1)) != writer.fileno():
+            signal.set_wakeup_fd(found, warn_on_full_buffer=False)
+
+    os.register_at_fork(after_in_child=leave_out_child)
+    return reader, writer
 
 
 def before_exit(function: Callable[[], None]) -> None:

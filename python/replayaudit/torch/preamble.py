@@ -29,6 +29,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
 from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
+from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.state.objects import whole_fingerprint
@@ -72,6 +73,15 @@ def noting_counts(world: World, state: State) -> Iterator[None]:
             write_file(world.folder.path / _COUNTS, json.dumps(names).encode())
 
 
+def restart_at_start_of(world: World, proof: Proof) -> StepLog | None:
+    """The log of the run's job that began where a proof does, if any. A repair is none."""
+    if not proof.begins_at_a_restart:
+        return None
+    run, entry = proof.at(proof.first_step + 1)
+    launch = world.folder.launches(entry.attempt, Point())[-1]
+    return run if launch.first_attempt > int(run.previous.split("-")[1]) else None
+
+
 class Preamble:
     """Make it as the audit is made. All ranks call one of its methods, as the loop begins."""
 
@@ -97,12 +107,8 @@ class Preamble:
 
     def begin_proof(self, proof: Proof) -> None:
         """Does as the run did if that was restarted here. An earlier release put nothing back."""
-        run, entry = proof.at(proof.first_step + 1) if proof.begins_at_a_restart else (None, None)
-        what: str | None = ALL
-        if run and entry:
-            launch = self._world.folder.launches(entry.attempt, Point())[-1]
-            if launch.first_attempt > int(run.previous.split("-")[1]):  # It was no repair.
-                what = run.setup.get(PUT_BACK)
+        run = restart_at_start_of(self._world, proof)
+        what = run.setup.get(PUT_BACK) if run else ALL
         if what:
             self._put_back(with_rates=what == ALL)
 

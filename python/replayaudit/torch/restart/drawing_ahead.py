@@ -1,8 +1,8 @@
 """Notices a script that draws each batch before it asks for the step, as `zip(loader, steps)` does.
 
 A checkpoint is written when the step is asked for, so it holds that loader one batch ahead. A
-restart draws again before its loop, and would skip the batch. So such a job is refused as its first
-turn ends, before it has any such checkpoint.
+restart draws again before its loop, and would skip the batch. So such a job is refused after two
+turns, or before it has any such checkpoint.
 """
 
 import contextlib
@@ -53,6 +53,7 @@ class DrawingAhead:
         self._watched = {} if world.rank else self._look(names)
         #: The counts in those that have so far moved just as a loader's do that is drawn ahead.
         self._counts = self._counts_now(self._watched)
+        self._holders, self._has_noted = list[str](), False
 
     def begin_loop(self, resumed: bool) -> str:
         """Returns why a restart would skip a batch, or ""."""
@@ -62,7 +63,7 @@ class DrawingAhead:
         ahead = [
             name for name, now in self._watched.items() if now != self._states.loaded.get(name)
         ]
-        before, now = self._counts, self._counts_now(ahead)
+        before, now, self._holders = self._counts, self._counts_now(ahead), ahead
         self._counts = {name: each for name, each in now.items() if 0 < each != before.get(name)}
         if not (resumed and self._watched):
             return ""
@@ -71,19 +72,19 @@ class DrawingAhead:
 
     def begin_gradient(self) -> None:
         self._watched = self._look(list(self._watched))
-        self._counts = dict(self._counts.items() & self._counts_now(self._watched).items())
+        self._counts = dict(self._counts.items() & self._counts_now(self._holders).items())
 
     def end_turn(self) -> str:
-        """Only the first turn counts. Returns why the job must not go on, or ""."""
-        now = self._counts_now(self._watched)
-        ahead = [name for name, each in self._counts.items() if now.get(name, each) != each]
+        """Returns why the job must not go on, if a count has moved ahead in every turn so far."""
+        before, now = self._counts, self._counts_now(self._holders)
+        self._counts = {name: each for name, each in now.items() if before.get(name, each) != each}
         with contextlib.suppress(OSError):  # A restart then has less to check.
             if moved := self._moved():
                 write_file(self._note, min(moved).encode())
-            elif self._begins_the_run:
+            elif self._begins_the_run and not self._has_noted:
                 delete_file(self._note)
-        self._watched = {}
-        return _DRAWS_AHEAD.format(min(ahead)) if ahead else ""
+        self._watched, self._has_noted = {}, True
+        return _DRAWS_AHEAD.format(min(self._counts)) if self._counts else ""
 
     def _counts_now(self, names: Iterable[str]) -> dict[str, int]:
         """A value with a fraction is no position, and may be a score or a time."""

@@ -6,15 +6,17 @@ proved and delivered, but a restart goes back to the one before, unless all step
 """
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler
 
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.state.objects import whole_fingerprint
 from replayaudit.torch.state.training import State
@@ -68,6 +70,26 @@ class Left(NamedTuple):
             f"a change. {'' if must_go_back else accept}To go back, set REPLAYAUDIT_RESUME to "
             f"{path.parent / self.previous}"
         )
+
+
+class Writes:
+    """Whether a left turn lacks the write to the weights that each whole one had, as a clamp."""
+
+    def __init__(self) -> None:
+        self._is_usual: bool | None = None
+        self.are_missing = False
+
+    def note(self, weights: Iterable[Tensor] | None, was_left: bool) -> None:
+        """Call it as a turn ends. A write clears the flag that the optimizer's step left on each.
+
+        Give None if that cannot be seen, as in a sample. See screen/held.py.
+        """
+        parts = (each for each in internals.locals_of(weights or ()) if each.numel())
+        has_written = not all(map(internals.is_copy_on_write, parts))
+        if was_left:
+            self.are_missing = bool(self._is_usual) and not has_written
+        elif weights is not None:
+            self._is_usual = has_written and self._is_usual is not False
 
 
 def unchanged(state: State, began: Mapping[str, Any], first_settings: int) -> str:

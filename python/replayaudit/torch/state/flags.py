@@ -57,11 +57,20 @@ class Flags:
         self._has_loaded_modes = bool(self._loaded_modes)
         self.restore_weights()
 
-    def unload(self) -> None:
-        """For a script's next phase, which has set the flags since that checkpoint."""
-        for weight, trains in zip(self._weights.values(), self._built_trains, strict=True):
-            weight.requires_grad_(trains)
-        self._loaded, self._loaded_modes, self._has_loaded_modes = {}, {}, False
+    def take_only(self, which: str) -> None:
+        """Undoes a part of `load`, unless `which` is "all".
+
+        A script's next phase takes "none", as it has set the flags since that checkpoint. An
+        earlier release took only the "unfrozen" weights, and the modes if there were any.
+        """
+        if which == "all":
+            return
+        unfrozen = (name for name, each in self._loaded.items() if each and which == "unfrozen")
+        kept = dict.fromkeys(unfrozen, True)
+        for (name, weight), trains in zip(self._weights.items(), self._built_trains, strict=True):
+            weight.requires_grad_(kept.get(name, trains))
+        self._loaded, self._loaded_modes = kept, self._loaded_modes if kept else {}
+        self._has_loaded_modes = bool(self._loaded_modes)
 
     def restore_weights(self) -> list[str]:
         """Returns the names of those that it has changed."""
