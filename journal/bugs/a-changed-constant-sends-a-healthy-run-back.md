@@ -13,3 +13,5 @@ Putting each operator's plain arguments into the step's path would cover more, b
 **Test.** `test_a_step_that_reads_what_the_log_lacks_is_not_called_wrong`, `test_a_step_is_not_called_wrong_once_a_module_of_the_script_has_been_edited`.
 
 **Cost.** Once the script is edited, a real error in an earlier start is not confirmed. Its step stays in doubt. Matches still count.
+
+**A second review** found that the digests lacked functions' defaults. They have them now.

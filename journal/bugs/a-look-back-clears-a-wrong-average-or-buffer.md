@@ -14,3 +14,5 @@
 **Test.** `test_an_average_of_the_weights_must_equal_the_twins`, `test_a_wrong_buffer_keeps_the_doubt_of_the_step_whose_checkpoint_has_it`.
 
 **Cost.** One more number in each record. An average that only one rank keeps leaves that rank's steps in doubt. An earlier release's log has no such number, and its averages stay uncompared.
+
+**A second review** found two more forms, where `state_dict` gives copies. Without a twin nothing saw the tensors behind those, so a step in which such a copy changes now keeps the doubt. And the audit called that `state_dict` from within an operator, which crashed a sharded job. It now claims `extra` at a step's boundaries. See `test_a_shards_average_that_is_seen_only_in_copies_keeps_the_doubt`.

@@ -18,3 +18,5 @@ The reader had also excused a printed training loss that was scaled, or added up
 **Test.** `test_an_evaluation_keeps_the_doubt_unless_it_is_declared_only_reported`, `test_only_stock_classes_with_no_metric_to_go_by_are_known_to_report`, `test_printing_the_training_loss_needs_no_declaration_however_long_it_is_added_up`.
 
 **Cost.** Without the setting, a loop that evaluates goes back to before its first evaluation after a naming. So does a `Trainer` with a callback of its own, a best model or `compute_metrics`. An earlier release's log needs the setting for any step with an evaluation.
+
+**A second review** found a stock `Trainer` whose own schedule read `state.log_history`. A schedule of the script's now ends the exception.

@@ -133,6 +133,8 @@ def test_only_stock_classes_with_no_metric_to_go_by_are_known_to_report(tmp_path
     assert not of_trainer(callbacks=[transformers.EarlyStoppingCallback()])
     assert not of_trainer(callbacks=[type("PrinterCallback", (transformers.PrinterCallback,), {})])
     assert not of_trainer(compute_metrics=dict)
+    sgd = torch.optim.SGD(torch.nn.Linear(1, 1).parameters())
+    assert not of_trainer(optimizers=(sgd, torch.optim.lr_scheduler.LambdaLR(sgd, lambda _: 1)))
     stock = lightning.pytorch.callbacks
     assert "lightning" in of_lightning(stock.ModelCheckpoint(), stock.LearningRateMonitor())
     assert not of_lightning(stock.ModelCheckpoint(monitor="score"))

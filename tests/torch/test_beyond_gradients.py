@@ -208,8 +208,9 @@ def imports_its_limit(me, folder):
         optimizer.zero_grad()
 
 
-def test_a_step_is_not_called_wrong_once_a_module_of_the_script_has_been_edited(tmp_path):
-    code = "class Cut:\n    @staticmethod\n    def of(rows): return rows[:{}]"
+@pytest.mark.parametrize("method", ["(rows): return rows[:{}]", "(rows, n={}): return rows[:n]"])
+def test_a_step_is_not_called_wrong_once_a_module_of_the_script_has_been_edited(tmp_path, method):
+    code = f"class Cut:\n    @staticmethod\n    def of{method}"
     (tmp_path / "limited.py").write_text(code.format(6))
     assert not run(tmp_path, imports_its_limit, tmp_path).error
     (tmp_path / "limited.py").write_text(code.format(7))

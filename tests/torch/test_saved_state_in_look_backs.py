@@ -95,3 +95,28 @@ def sets_a_mask(me, faults, is_sharded):
 def test_a_wrong_buffer_keeps_the_doubt_of_the_step_whose_checkpoint_has_it(tmp_path, is_sharded):
     found = looked_back(tmp_path, sets_a_mask, is_sharded, faults=[("h1", "aten::cos", STEPS)])
     assert uncleared(found) == [STEPS]
+
+
+class Copied(list):
+    def state_dict(self):
+        return {"means": [each.clone() for each in self]}
+
+    def load_state_dict(self, state):
+        self[:] = state["means"]
+
+
+def averages_its_shards(me, _):
+    model = fully_shard(nn.Linear(32, 33))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    means = Copied(each.detach().clone() for each in model.parameters())
+    for step, rows in enumerate(me.steps(model, optimizer, STEPS, extra={"a": means}, **LOGGED), 1):
+        means[0].abs()  # No operator may have the audit call `state_dict`.
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        if step == STEPS:
+            means[0].lerp_(model.weight.detach(), 0.5)
+
+
+def test_a_shards_average_that_is_seen_only_in_copies_keeps_the_doubt(tmp_path):
+    assert uncleared(looked_back(tmp_path, averages_its_shards)) == [STEPS]

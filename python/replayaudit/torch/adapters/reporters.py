@@ -23,6 +23,11 @@ def of_trainer(trainer: Any) -> tuple[str, ...]:
     args, readers = trainer.args, (trainer, *trainer.callback_handler.callbacks)
     others = (each for each in readers if type(each).__module__ != _TRAINERS_LOGGERS)
     is_stock = all(_is_among(each, ("transformers",), _OF_TRAINER) for each in others)
+    schedule = getattr(trainer.lr_scheduler, "scheduler", trainer.lr_scheduler)
+    factors = (getattr(each, "func", each) for each in getattr(schedule, "lr_lambdas", ()))
+    homes = {getattr(each, "__module__", "").partition(".")[0] for each in factors}
+    is_stock &= homes | {_package_of(schedule)} <= {"transformers", "torch", "builtins"}
+    is_stock &= not hasattr(schedule, "_schedulers")  # It may hold any.
     # The schedulers that go by a score need `metric_for_best_model` too.
     has_a_use = args.metric_for_best_model or args.load_best_model_at_end or trainer.compute_metrics
     return ("transformers", "accelerate") if is_stock and not has_a_use else ()

@@ -163,7 +163,8 @@ class BetweenSteps:
         self.is_saving = False
         #: The storages of the buffers and of `extra`.
         self._saved = WeakSet[UntypedStorage]()
-        #: If a twin makes the same updates: the fingerprints of `extra` as they were last noted.
+        #: Whether a twin makes the same updates, and the fingerprints of `extra` as last noted.
+        self._has_twin = False
         self._extra: list[Fingerprint] | None = None
 
     def start(self) -> None:
@@ -195,7 +196,8 @@ class BetweenSteps:
     def begin_update(self, has_twin: bool) -> None:
         """What the gradient has left in `extra` is compared by its replay."""
         with self._guarded():
-            self._extra = list(self._held.peek(self._extra_tensors())) if has_twin else None
+            self.sources.note_claimed(extra := self._extra_tensors())
+            self._extra, self._has_twin = list(self._held.peek(extra)), has_twin
 
     def take(self) -> Work:
         """Gives all since the last call, but for what `note_given` has."""
@@ -222,6 +224,7 @@ class BetweenSteps:
         self._saved = WeakSet(storages([*buffers, *extra]))
         if self._extra is not None:
             self._note_for_the_twin(extra, self._extra)
+        self.sources.note_claimed(extra)
         if not origins:
             return
         rates = tensors_in(internals.tree_leaves(state.settings()))
@@ -246,7 +249,9 @@ class BetweenSteps:
         for tensor, origin, then, now in zip(extra, origins, before, self._extra, strict=True):
             if origin is None:  # The optimizer's hook may have written it, or a foreign kernel.
                 needs_twin = tensor.is_floating_point() and tensor.numel() > 1
-            elif origin.is_shared:
+                # No tape has what lies behind a copy that `state_dict` has just made.
+                needs_twin &= self._has_twin or not self.sources.is_claimed(tensor)
+            elif origin.is_shared or not self._has_twin:
                 continue
             else:
                 needs_twin = not (_is_tiny(origin) and self._log(origin, self._work, share=2))

@@ -65,6 +65,7 @@ class Sources:
     def start(self) -> None:
         self._thread = threading.get_ident()
         self._accounts.update(dict.fromkeys(_of_the_set_up(self._state), _Mark.SET_UP))
+        self.note_claimed(internals.locals_of(self._state.extra_tensors()))
 
     def clear(self) -> None:
         self._accounts.clear()
@@ -156,6 +157,7 @@ class Sources:
         return is_elsewhere or is_random_state or _is_the_hosts(storage)
 
     def _claim_the_state(self) -> None:
+        """But for `extra`, since the script's `state_dict` must not run within an operator."""
         if not self._knows_the_state and threading.get_ident() == self._thread:
             self._knows_the_state = True
             self.note_claimed(_of_the_state(self._state))
@@ -180,13 +182,15 @@ def _of_the_set_up(state: State) -> set[UntypedStorage]:
     kinds, alive = {Tensor, torch.nn.Parameter}, gc.get_objects()
     tensors = (each for each in alive if type(each) in kinds and internals.is_plain(each))
     found = {each for each in storages(tensors) if not _is_the_hosts(each)}
-    return found - set(storages(_of_the_state(state)))
+    return found - set(
+        storages([*_of_the_state(state), *internals.locals_of(state.extra_tensors())])
+    )
 
 
 def _of_the_state(state: State) -> list[Tensor]:
     statistics = (each for name, each in state.buffers().items() if name.endswith(_STATISTICS))
     rates = (each for each in internals.tree_leaves(state.settings()) if isinstance(each, Tensor))
-    others = *state.gradients(), *state.extra_tensors(), *statistics, *rates
+    others = *state.gradients(), *statistics, *rates
     return list(internals.locals_of([*state.tensors().values(), *others]))
 
 

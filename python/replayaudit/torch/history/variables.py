@@ -101,7 +101,7 @@ class Packed:
             if len(value) <= MAX_ITEMS and all(type(key) in NUMBERS for key in list(value)):
                 return ["dict", [[k, self._pack(v, depth + 1)] for k, v in list(value.items())]]
         self.left_out.append(value)
-        return ["left out", _label(value)]
+        return ["left out", label_of(value)]
 
 
 def unpacked(form: Any, own: Any, tensor_for: Callable[[int], Tensor | None]) -> Any:
@@ -234,7 +234,7 @@ def name_of(function: Any) -> str:
     return f"{code.co_qualname}:{code.co_firstlineno}" if code else type(function).__qualname__
 
 
-def _label(value: Any) -> str:
+def label_of(value: Any) -> str:
     """Changes if a variable is bound to another function or constant. It runs no script's code."""
     if isinstance(value, Enum):
         return value.name
@@ -242,7 +242,7 @@ def _label(value: Any) -> str:
         named = getattr(value, "__kwdefaults__", None) or {}
         return name_of(value) + _bound(*getattr(value, "__defaults__", None) or (), **named)
     if isinstance(value, partial):
-        return _label(value.func) + _bound(*value.args, **value.keywords)
+        return label_of(value.func) + _bound(*value.args, **value.keywords)
     if isinstance(value, BuiltinFunctionType | type):
         return value.__name__
     return str(value) if isinstance(value, torch.dtype | range | slice) else ""
@@ -255,7 +255,7 @@ def _bound(*args: Any, **kwargs: Any) -> str:
         if type(value) in (tuple, list):
             return f"[{_bound(*value[:MAX_ITEMS])}]"
         is_plain = type(value) in NUMBERS or isinstance(value, np.generic)
-        return repr(value) if is_plain else _label(value) if type(value) is partial else ""
+        return repr(value) if is_plain else label_of(value) if type(value) is partial else ""
 
     return "".join(f" {each}" for each in map(text, (*args, *kwargs.values())) if each)
 

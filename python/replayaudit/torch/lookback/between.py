@@ -28,7 +28,9 @@ def check_work_around(
     twin = log.update(rank, step).get("twin")  # Without one, the update's replay has the norms.
     if work.norms and twin is not None and not {*work.norms} <= {*_logged(log, twin, step).norms}:
         work.add(Work(doubt=f"a norm of the gradients that rank {twin} did not get"))
-    if work.twinned and twin is not None and work.twinned != _logged(log, twin, step).twinned:
+    if work.twinned and twin is None:
+        work.add(Work(doubt="values in `extra` of which `state_dict` gives only copies"))
+    elif work.twinned and twin is not None and work.twinned != _logged(log, twin, step).twinned:
         work.add(Work(doubt=f"an average or the like in `extra`, which rank {twin} has otherwise"))
     if work.has_shared and rank:  # Scripts often have rank 0 decide for all.
         work.add(Work([], (first := _logged(log, 0, step)).doubt, first.has_read))
