@@ -26,6 +26,7 @@ enter() {
 
 def crash(*_):
     if __import__("glob").glob(os.environ.get("DIES_AFTER", "")):
+        __import__("time").sleep(15)  # The save may still be written in the background.
         os._exit(9)
 
 
