@@ -1,5 +1,4 @@
-"""Follows weights that a script saves and loads by itself, with `torch.save`, safetensors or
-`torch.distributed.checkpoint`.
+"""Follows weights that a script saves and loads by itself, with PyTorch or safetensors.
 
 Nothing is put beside such a file, since the script may list or prune its folder. The note of its
 lineage is in the run's folder, as exports/SIZE/DIGEST/. That folder is found by an extended
