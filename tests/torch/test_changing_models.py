@@ -42,6 +42,21 @@ def test_a_tensor_that_no_checkpoint_would_hold_is_found(change):
     assert state.stray() == CHANGES[change][0]
 
 
+@pytest.mark.parametrize(
+    "make",
+    [
+        partial(torch.optim.Adagrad, initial_accumulator_value=0.1),
+        partial(torch.optim.SGD, momentum=0.5),
+    ],
+)
+def test_an_optimizer_has_trained_only_once_it_has_stepped(make):
+    state = State([model := mlp()], [optimizer := make(model.parameters())], {})
+    assert not state.optimizer_has_trained()
+    model(batch(0, 0)).sum().backward()
+    optimizer.step()
+    assert state.optimizer_has_trained()
+
+
 def replaces_a_layer(me):
     model = mlp()
     optimizer = torch.optim.SGD(model[0].parameters())
@@ -99,6 +114,8 @@ def test_a_next_phase_keeps_what_the_script_has_thawed_since_the_checkpoint(tmp_
     train = partial(run, tmp_path, thaws_between_phases, ranks=1)
     got, oracle = train(), train(audited=False)
     assert (got.error, got.states[4]) == ("", oracle.states[4])
+    ordered = train(resume=str(got.folder / "attempt-1-step-2"))
+    assert (ordered.error, ordered.states[4]) == ("", oracle.states[4])
 
 
 def proves_thawing(me):

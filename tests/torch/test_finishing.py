@@ -37,8 +37,10 @@ def ends(me, how, last):
             try:
                 if how == "error":
                     raise EOFError
+                if how == "no data":
+                    next(iter(()))
                 return me.audit.finish()
-            except EOFError:
+            except (EOFError, StopIteration):
                 return me.audit.finish()
 
 
@@ -58,7 +60,7 @@ def test_a_run_that_has_only_stopped_is_delivered_only_by_its_step(tmp_path, how
         assert deliver(got, "--step", "3").returncode == 0
 
 
-@pytest.mark.parametrize(("how", "last"), [("early stop", 3), ("signal", 6)])
+@pytest.mark.parametrize(("how", "last"), [("early stop", 3), ("no data", 3), ("signal", 6)])
 def test_an_early_stop_finishes_a_run_and_so_does_its_last_step(tmp_path, how, last):
     done = deliver(run(tmp_path, ends, how, last, ranks=2))
     assert done.returncode == 0, done.stderr
