@@ -20,3 +20,13 @@
 **Tests.** internal/incident/incident_test.go, internal/judge/ways_back_test.go, the last three tests of internal/lookback/lookback_test.go, `TestAnOldErrorIsUndoneThoughTheJobHasTrainedOnDuringTheSearch`, and `test_the_service_learns_whether_the_log_has_lost_its_first_steps`.
 
 **Cost.** The log takes up to 80% more disk, within the same share of the free space. A gap costs up to 20,000 more replays.
+
+**At length.** A review's script ran 30,000 steps of a tiny job on three hosts, with default limits, on a busy machine. It had 86 starts, 79 lost workers, 25 hosts that sat out or were replaced, and two killed supervisors. It ended on the fault-free weights with no person's help, in its one run.
+
+| what | cost |
+|---|---|
+| A restart | 1.5 s to the next step in the first third, and 2.2 s in the last, under more load. About 105 steps redone |
+| A lone suspect at step 11,225 | 2.0 s, then 123 s in doubt. No step redone |
+| A naming at step 26,108, with an error at 23,606 | 3.1 s, then 214 s in doubt. The job went back to step 22,600 |
+
+**What stays.** A chip that only another run names has no first error here, so none of its steps is excused. If it has served beyond the log's reach, its doubt takes a proof.
