@@ -8,4 +8,4 @@
 
 **Test.** `test_without_reruns_a_recomputation_with_other_operands_accuses_nobody` and the two after it, in `tests/torch/test_owed_checks.py`.
 
-**Cost.** A job without reruns, such as DeepSpeed's, no longer stops for a one-off error in a recomputed norm, activation or declared attention. Its certificates say so, and it is a known issue.
+**Cost.** A job without reruns, such as DeepSpeed's, no longer stops for a one-off error in a recomputed norm, activation or declared attention. Before, it stopped that step with a suspect, and this fix gives that up on purpose. Its certificates say so, and it is a known issue.

@@ -171,9 +171,15 @@ def test_without_reruns_two_results_for_the_same_operands_make_a_suspect(tmp_pat
     assert (got.strikes, got.suspects, max(got.states)) == (1, {"h1"}, STEP - 1)
 
 
-@pytest.mark.xfail(reason="only a rerun tells it from a script that recomputes otherwise")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only a rerun tells it from a script that recomputes otherwise",
+)
 def test_without_reruns_a_wrong_activation_that_is_recomputed_is_not_applied(tmp_path):
     got = run(tmp_path, wrong_once, "aten::silu")
+    if got.strikes != 1:
+        pytest.fail("the fault did not strike")
     assert max(got.states) == STEP - 1
 
 
