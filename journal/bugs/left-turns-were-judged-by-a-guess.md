@@ -4,7 +4,7 @@
 
 **Cause.** The audit learned what changes in every turn, and took a turn for whole if all of that had changed.
 
-**Fix.** It learns nothing. A left turn is saved, unless some rank is within its update or the ranks are at different optimizers. A restart passes over that save, unless all steps were done. The setting `accept_left_turn`, which no release had, is gone.
+**Fix.** It learns nothing. A left turn is saved, unless some rank is within its update or the ranks are at different optimizers. Closing the audit right there failed now and then, since the handler may run inside the audit's dispatch mode, so that waits until the loop is let go of. A restart passes over a saved one, unless all steps were done. The setting `accept_left_turn`, which no release had, is gone.
 
 **Tests.** `tests/torch/test_leaving_the_loop.py`.
 
