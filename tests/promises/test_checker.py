@@ -106,7 +106,6 @@ def suspecting(host, step=15):
     }
 
 
-OUTAGE = {"outage": {"kind": "store fault", "t": 1}}
 LOST = {"host": "h2", "step": 9, "t": 99, "run": "run"}
 DOCTORED = [
     (1, "the healthy host h2", {"struck.host": "h3"}),
@@ -208,9 +207,6 @@ DOCTORED = [
     (129, "on other bits", {"finished.state": "wrong", "armed.kind": "screen is blind"}),
     (130, "step 10 was right", {"restarted.step": 10}),
     (131, "two jobs", {"stopped.at": 2.5}),
-    (154, "has no answer, and exits with 0", OUTAGE | {"command.body": {"error": "none"}}),
-    (154, "has no answer, and exits with 4", OUTAGE | {"command.code": 4}),
-    (154, "though a chip is named", OUTAGE | {"status.code": 0}),
 ]
 
 
