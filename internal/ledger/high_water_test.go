@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -132,8 +133,8 @@ func TestPlanBootstrapTakesNoLedgerThatTheNodesHaveLeft(t *testing.T) {
 func hangMarks(nodes ...*node) (marks [][]byte) {
 	for _, n := range nodes {
 		mark, _ := os.ReadFile(n.HighWaterFile)
-		must(os.RemoveAll(n.HighWaterFile))
-		must(syscall.Mkfifo(n.HighWaterFile, 0o600))
+		must(syscall.Mkfifo(n.HighWaterFile+".pipe", 0o600))
+		must(os.Rename(n.HighWaterFile+".pipe", n.HighWaterFile))
 		marks = append(marks, mark)
 	}
 	return marks
@@ -150,6 +151,20 @@ func TestNodesStartAndStopThoughTheirMarksHang(t *testing.T) {
 	c.kill(c.nodes[0], c.nodes[1]) // The third must stop, to compare disks.
 	c.start(c.nodes[0], c.nodes[1])
 	c.expect("first", c.nodes...)
+}
+
+func TestANodeThatKeepsRunningStandsInWhileEveryMarkHangs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[0].write("first")
+	eventually(t, "each node has a mark", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { mark, _ := os.ReadFile(n.HighWaterFile); return len(mark) == 0 })
+	})
+	hangMarks(c.nodes...)
+	c.nodes[0].write("second")
+	c.kill(c.nodes[1:]...)
+	c.start(c.nodes[1:]...)
+	c.expect("first second", c.nodes...)
 }
 
 func TestRolledBackDisksWaitForAMarkThatIsSlow(t *testing.T) {
