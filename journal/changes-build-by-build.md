@@ -2,6 +2,48 @@
 
 The changelog had grown to 20,000 words, mostly single fixes. It now has what a user must do, and what is new. This is its text from before.
 
+## 0.4.0.dev10
+
+### Fixed
+
+- A delivered model keeps its mark through a restore, an unmounting or a kill. `..` is right in a linked working folder.
+- A healthy DDP job with `bf16_compress_hook` or `fp16_compress_hook` no longer makes a suspect of a host.
+- A hook can call `replayaudit` again.
+- A job that wakes from a hang stops if a later start has gone on with its training.
+- A log on the hosts' own disks is copied again after a host is lost. Megatron's `overlap_grad_reduce` can be looked back on. A proof outlasts a slow copy. `supervise` proves `Trainer`'s best model too, and looks back at a chip that is named after it has left.
+- A look back and retention follow a run through any number of restarts, and no longer only the last 64. A job with a replay log keeps a checkpoint for each 2,048 of its last 20,000 steps.
+- A look back no longer clears a wrong average in `extra` or in a callback, or a wrong buffer. `test-host` no longer passes a host whose replayed updates differ.
+- A loop on Accelerate can go back, be proved twice, end with its best state, and return on more ranks. Megatron's saves are seen however they are imported.
+- A node whose mount hangs no longer offers what an origin's folder has since put in doubt.
+- A rehearsal runs while a real chip is named, and `verify --follow` waits for the first save.
+- A restart keeps the layers that the loop froze and the modes that it set. Half an update gets no checkpoint, and a whole last turn always gets one.
+- A restart no longer trains past an early stop, or loses Lightning's average or DeepSpeed's new schedule. `supervise` obeys a script that goes back to an earlier checkpoint.
+- A restarted node keeps a long run's resume point, and its pin.
+- A run on one host is still graded after `verify`.
+- A script's `shutil.rmtree` no longer deletes a numbered save that the audit still needs.
+- An edited script, or a constant that is scheduled through `functools.partial`, no longer makes replays blame a healthy chip.
+- Commands read `..` as other programs do, also in a linked folder.
+- Doubts follow the chips that each start reported: a lost part of that list counts, and a start that a host sat out, or an unaudited origin, does not.
+- Look backs are recorded even if a node dies while the service starts.
+- Old step logs are no longer deleted, since a later proof may have to begin at step 0.
+- One machine's hung mount no longer hides a lost checkpoint, stops retention, or holds up other runs' evidence.
+- Only the job's user can read its replay log.
+- The Slurm example passes over drained nodes, and gives its ranks all of a node's cores. Copy it again.
+- The checks catch a wrong product that is no longer recomputed, damage to state that compiled kernels read or DDP broadcasts, a wrong cast before FSDP2's gather, and NaN from a sharded update. A GPU is named at its second wrong product.
+- The dashboard gives the advice of `status`, and finds a named chip by its name.
+- The service elects a leader even if a sync takes seconds.
+- The service starts about twice as fast on a slow disk, and though some nodes' home folders hang.
+- Under the launcher, a replicated update that is wrong twice alike names its chip. A loop on Accelerate with `shuffle=True` restarts with the same bits. A script's copies of an export get their marks. A repair answers a case with several suspects.
+- Weights that `torch.distributed.checkpoint` saves or loads keep their run's doubts. So does an export that was renamed to make way for the next.
+- With TLS, a look back takes only results that its own replayers have signed. It clears no chip whose sums another run has caught. A faulty CPU puts all of its host's ranks in doubt.
+- `checkpoints` and `supervise` work for a long run on storage that takes a few milliseconds a call.
+- `deliver` gives a compiled or pipelined model its bare names. It refuses a damaged index, and a model that `from_pretrained` would fill at random. A `Trainer` that saves under other names is no longer tainted.
+- `deliver` no longer gives a step that the run has since taken again with other results.
+- `status RUN` answers though the run's storage hangs.
+- `supervise` outlasts ordinary crashes, waits for a rescue checkpoint, and looks back however often the job restarts. It no longer exits with 0 after forgetting an idle spare's difference, if a job that it sent back did nothing, or if a pipe hides a crash.
+- `verify` and `look-back` start on storage that takes no overlay, such as Lustre. They make none on GPFS, where it can crash the node.
+- `verify` proves a checkpoint again if its clean copy has rotted.
+
 ## 0.4.0.dev8
 
 ### What you must do
