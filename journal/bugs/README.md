@@ -2,118 +2,8 @@
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../../README.md#known-issues) lists those that are open.
 
-- [A proof dies while its checkpoint is copied](a-proof-dies-while-the-checkpoint-is-copied.md)
-- [Megatron's replayers differ from its job](megatrons-replayers-differ-from-its-job.md)
-- [`status` hung on a dead mount](status-hangs-on-a-dead-mount.md)
 - [`--hosts-from` takes a heading for a host](a-heading-is-taken-for-a-host.md)
-- [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
-- [A restarted supervisor forgets a difference](restarted-supervisor-forgets-a-difference.md)
-- [`agent --shared` set a dead host's evidence aside](shared-agent-sets-a-dead-hosts-evidence-aside.md)
-- [`agent --shared` with the wrong credential threw a second spool out](wrong-credential-discards-a-second-spool.md)
-- [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
-- [`check` did not know a host that had trained](check-does-not-know-a-host.md)
-- [`check` passed an accused host that had never called](check-passes-an-accused-host-that-never-called.md)
-- [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
-- [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
-- [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
-- [`doctor` passed a host without its agent](doctor-passes-without-an-agent.md)
-- [`end` did not end a run whose last start was never heard](end-does-not-end-a-silent-run.md)
-- [`export` gave the vendor the run's paths](export-gives-the-vendor-the-runs-paths.md)
-- [`export` ran code that a host had chosen](export-runs-code-from-a-saved-call.md)
-- [`ledger backup` replaced a backup that it could not read](backup-replaces-what-it-cannot-read.md)
-- [`ledger members` missed an old address in a node's `--cluster`](ledger-members-misses-an-old-address.md)
-- [`lift-halt` could not trust an unlisted checkpoint](lift-halt-cannot-trust-an-unlisted-checkpoint.md)
-- [`lift-halt` said that it trusted one checkpoint, and trusted another](lift-halt-says-it-trusts-another.md)
-- [`Machine` cleared a host in a run that it did not know](machine-in-an-unknown-run.md)
-- [`push_to_hub` published the run's secret, its ledger and real training inputs](push-to-hub-publishes-the-runs-secret.md)
-- [`repair` missed a failed test, and believed an outsider's](repair-misses-a-failed-test.md)
-- [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
-- [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
-- [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
-- [No proof could start on Lustre](no-proof-on-lustre.md)
-- [Nodes on slow disks elected no leader](slow-disks-elect-no-leader.md)
-- [Restarts put off the look back, and end its replayers](restarts-put-off-the-look-back.md)
-- [`resume --accept screened` passed over a proved copy of the same step](a-proved-copy-is-passed-over.md)
-- [`resume` gave step 0 for a job with convolutions](resume-gives-step-0-for-a-convolutional-job.md)
-- [`resume` gave step 0 in place of a lone checkpoint that the service lacked](step-0-in-place-of-a-lone-checkpoint.md)
-- [`resume` gave the training that was given up](resume-gives-the-training-that-was-given-up.md)
-- [`resume` passed over an I/O error of a checkpoint's folder](resume-passes-over-an-io-error-of-a-checkpoints-folder.md)
-- [`resume` recommended a large checkpoint that had rotted](resume-does-not-hash-a-large-checkpoint.md)
-- [`resume` trusted a ledger that had lost a halt](resume-trusts-a-ledger-that-lost-a-halt.md)
-- [`status` advised a proof that had just failed](status-advises-a-proof-that-has-failed.md)
-- [`status` missed records that were set aside in a second spool](status-misses-records-set-aside-in-a-second-spool.md)
-- [`supervise --verify` passed a corrupt final model](verify-passes-a-last-save-without-a-grade.md)
-- [`supervise --verify` succeeded without a clean last checkpoint](supervise-succeeds-without-a-clean-last-checkpoint.md)
-- [`supervise --verify` tainted a healthy run and dropped a healthy host](supervise-rolls-back-a-healthy-run.md)
-- [`supervise` began at step 0 directly below a bare mount point](supervise-starts-over-in-a-bare-mount-point.md)
-- [`supervise` began at step 0 while the storage was away](supervise-starts-over-without-its-storage.md)
-- [`supervise` called a doubtful result a success](supervise-calls-a-doubtful-result-a-success.md)
-- [`supervise` called a job that it never heard of a success](supervise-calls-an-unheard-job-a-success.md)
-- [`supervise` can exit with 0 for a bad result](supervise-succeeds-though-the-result-is-bad.md)
-- [`supervise` changed the grade that a job accepts](supervise-changes-the-accepted-grade.md)
-- [`supervise` could not see its run, and did not say so](supervise-goes-blind.md)
-- [`supervise` did not wait for a run's first evidence](supervise-waits-for-no-first-evidence.md)
-- [`supervise` dropped the checkpoint that a run was to begin from](supervise-drops-the-checkpoint-to-begin-from.md)
-- [`supervise` exited with 0 though the run was halted, or its last save was tainted](supervise-succeeds-with-a-halt-or-a-tainted-save.md)
-- [`supervise` gave up before a bad network path was singled out](supervise-gives-up-before-a-path-is-singled-out.md)
-- [`supervise` gives its verifier other arguments](supervise-gives-its-verifier-other-arguments.md)
-- [`supervise` gives up on a job that saves under one name](supervise-gives-up-on-a-job-that-advances.md)
-- [`supervise` ignores the naming of a chip that has left the job](supervise-ignores-a-chip-that-has-left.md)
-- [`supervise` kept a chip that another run had named](supervise-keeps-a-chip-that-another-run-named.md)
-- [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
-- [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
-- [`supervise` kills a slow rescue](supervise-kills-a-slow-rescue.md)
-- [`supervise` leaves `Trainer`'s best model in doubt](supervise-leaves-the-best-model-in-doubt.md)
-- [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
-- [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
-- [`supervise` passes a job that was sent back and did nothing](supervise-passes-a-job-that-was-sent-back-and-did-nothing.md)
-- [`supervise` restarted a broken job for ever](supervise-restarts-a-broken-job-for-ever.md)
-- [`supervise` retried a chip that only the run's folder convicts](supervise-retries-a-chip-that-only-the-folder-convicts.md)
-- [`supervise` started over among checkpoints](supervise-starts-over-and-destroys-checkpoints.md)
-- [`supervise` starts over if the run's folder lies directly in a mount point that is bare](supervise-starts-over-below-a-bare-mount-point.md)
-- [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](supervise-succeeds-on-one-hosts-report.md)
-- [`supervise` takes a hidden crash for a success](supervise-takes-a-hidden-crash-for-a-success.md)
-- [`supervise` trained on beside another run's suspect or verdict](supervise-ignores-other-runs.md)
-- [`supervise` trained on though two verifiers agreed against the run](supervise-trains-on-though-two-verifiers-agree.md)
-- [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
-- [`supervise` went blind once its credential had expired](supervise-is-blind-once-its-key-expires.md)
-- [`test-host` passed a host that got updates wrong](test-host-passes-a-host-that-erred-in-updates.md)
-- [The limits of recovery do not fit together](the-limits-of-recovery-do-not-fit-together.md)
-- [The Slurm example waited for ever for a drained node](the-slurm-example-waits-for-a-drained-node.md)
-- [Three ordinary crashes end `supervise`](ordinary-crashes-end-supervise.md)
-- [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
-- [Two replaced hosts lose the log](two-replaced-hosts-lose-the-log.md)
-- [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)
-- [`verify --follow` deleted the clean copies of earlier training](follow-deletes-earlier-training.md)
-- [`verify --follow` deleted the clean copy that another run began from](follow-deletes-another-runs-origin.md)
-- [`verify --follow` deleted the only usable clean copy](follow-deletes-the-only-usable-clean-copy.md)
-- [`verify --follow` hung once the job's own service ended](follow-hangs-once-the-jobs-own-service-ends.md)
-- [`verify --follow` never got past a restart](follow-never-gets-past-a-restart.md)
-- [`verify --follow` proved nothing beside `save_last=True`](follow-proves-nothing-beside-save-last.md)
-- [`verify` and `end` answered from a run's former service](verify-answers-from-a-former-service.md)
-- [`verify` called a checkpoint the newest on a stale answer](verify-takes-a-stale-answer.md)
-- [`verify` deleted files that were not its own, and took unreadable ones for none](proofs-delete-what-they-did-not-write.md)
-- [`verify` failed if the output path had two dots](verify-fails-if-the-output-path-has-two-dots.md)
-- [`verify` hid an input that the run wrote again](verify-hides-the-scripts-inputs.md)
-- [`verify` named a healthy chip after a file was edited](verify-names-a-healthy-chip.md)
-- [`verify` passes over a copy that a restart needs](verify-passes-over-a-copy-that-a-restart-needs.md)
-- [`verify` proved the training that had been given up](verify-proves-abandoned-training.md)
-- [`verify` took its own start, or its own error, for a fault of the run](verify-takes-every-difference-for-a-fault.md)
-- [`verify` was offered where no proof could pass](verify-is-offered-where-no-proof-can-pass.md)
-- [`verify` withdraws a healthy run whose second DDP joins just after a proved checkpoint](a-late-second-ddp-fails-its-proof.md)
-- [`verify` withdrew a `Trainer` run that evaluates by epochs](verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
-- [`verify` withdrew a healthy run that an older release had restarted](an-older-releases-restart-is-withdrawn.md)
-- [`verify` withdrew a healthy run whose script is not seeded](an-unseeded-run-is-withdrawn.md)
-- [`verify` withdrew a restart from an old release's accumulation](a-restart-from-an-old-accumulation-is-withdrawn.md)
-- [`verify` withdrew a restart whose callback evaluates first](a-restart-whose-callback-evaluates-first-is-withdrawn.md)
-- [`~` in an option became a local folder](tilde-becomes-a-local-folder.md)
-- [A `clean` copy held a best metric that nothing had proved](clean-copy-has-an-unproved-best-metric.md)
-- [A `clean` copy held a file that nothing had proved](clean-copy-has-an-unproved-file.md)
-- [A `clean` copy held a wrong, infinite best score](infinite-best-score-is-clean.md)
-- [A `clean` copy held scores that nothing had proved](clean-copy-has-unproved-scores.md)
-- [A `clean` copy held the verifier's wrong `extra`](clean-copy-has-the-verifiers-wrong-extra.md)
-- [A `verify` that was killed lost its job's dissent](killed-verify-loses-its-dissent.md)
-- [A `Watch` called itself fresh too early](watch-is-fresh-too-early.md)
+- [`..` led elsewhere from a linked working folder](dots-lead-elsewhere-from-a-linked-folder.md)
 - [A backup hung on a paused node](backup-hangs-on-a-paused-node.md)
 - [A backup replaced a symbolic link](a-backup-replaces-a-link.md)
 - [A bad cable shielded a faulty chip (narrowed, and still open)](a-bad-cable-shields-a-faulty-chip.md)
@@ -144,6 +34,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that spoilt a PyTorch job's checkpoints was never suspected](pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that spoilt every checkpoint was never named](chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](chip-named-in-another-run-leaves-no-doubt.md)
+- [A `clean` copy held a best metric that nothing had proved](clean-copy-has-an-unproved-best-metric.md)
+- [A `clean` copy held a file that nothing had proved](clean-copy-has-an-unproved-file.md)
+- [A `clean` copy held a wrong, infinite best score](infinite-best-score-is-clean.md)
+- [A `clean` copy held scores that nothing had proved](clean-copy-has-unproved-scores.md)
+- [A `clean` copy held the verifier's wrong `extra`](clean-copy-has-the-verifiers-wrong-extra.md)
 - [A clean step 0 was given in place of what another run's naming had put in doubt](clean-step-0-is-given-for-a-chip-named-elsewhere.md)
 - [A coarse clock misleads a DDP job's restart](a-coarse-clock-misleads-a-ddp-restart.md)
 - [A cold start lost verdicts though `--cluster` named the replaced machine's successor](cold-start-overlooks-a-listed-successor.md)
@@ -152,18 +47,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A collective that was never awaited stopped a healthy job](a-collective-that-is-never-awaited-stops-a-healthy-job.md)
 - [A command on another machine took a running job's ledger](second-writer-of-an-own-ledger.md)
 - [A compressing hook made a healthy suspect](a-hooks-freed-buffer-makes-a-suspect.md)
+- [A conjugate buffer tainted every checkpoint](a-conjugate-buffer-makes-suspects.md)
 - [A conviction inside a gap of the ancestry tainted nothing](a-conviction-inside-a-gap-taints-nothing.md)
 - [A copy from within an epoch excused a fault that showed on one chip](an-inexact-start-excuses-one-chips-fault.md)
 - [A counter in `extra` passed for a setting, and excused a fault](a-counter-passes-for-a-setting.md)
 - [A crash after the advised path sent `supervise` back](a-crash-after-the-advised-path-goes-back.md)
+- [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
 - [A crash in the inquest forgot a PyTorch sample that had failed](a-crash-forgets-a-failed-pytorch-sample.md)
 - [A crashed job could not restart without the service](a-crashed-job-waits-for-the-service.md)
-- [A damaged `secret` made the folder another run](a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged cached normal number is proved](a-damaged-cached-normal-is-proved.md)
 - [A damaged call was repeated on the damaged connection](a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A damaged generator passed through a `clean` copy](an-unproved-generator-becomes-clean.md)
 - [A damaged index delivered wrong weights as clean](a-damaged-index-delivers-wrong-weights.md)
 - [A damaged position of a generator passed for further draws](a-generators-position-passes-for-further-draws.md)
+- [A damaged `secret` made the folder another run](a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A DDP job restarted with other bits if the audit had the bare model, or within an accumulation](ddp-restarts-with-other-bits.md)
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](job-without-reruns-restarts-with-other-bits.md)
@@ -202,6 +99,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A folder's failed attempt tainted the training that it then took in](heirs-old-attempt-taints-its-training.md)
 - [A follower with a larger quota hid a full ledger](larger-quota-hides-a-full-ledger.md)
 - [A former agent's credential blocked a service without TLS](leftover-credential-blocks-a-plain-service.md)
+- [A framework's failed save cost the rescue that followed](a-failed-save-costs-a-frameworks-rescue.md)
 - [A framework's job on one misreading host marked every checkpoint as damaged](a-lone-reader-condemns-a-frameworks-checkpoints.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](frameworks-proof-gives-back-what-it-passes.md)
 - [A framework's restart took a read error for absence](a-frameworks-restart-takes-a-read-error-for-absence.md)
@@ -225,10 +123,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A halt was lost with its ledger, and a healthy run could not leave one](halt-is-lost-with-its-ledger.md)
 - [A halt was lost with its spools](a-halt-is-lost-with-its-spools.md)
 - [A hangup or a closed log left the job unwatched](supervise-dies-and-leaves-its-job.md)
-- [A healthy `Trainer` run stays withdrawn if an inexact restart's checkpoint is pruned](a-pruned-inexact-restart-cannot-be-proved.md)
 - [A healthy pipeline was suspected on an older PyTorch](healthy-pipeline-is-suspected-on-old-pytorch.md)
 - [A healthy run lost its checkpoints when its origin's proof was pruned](pruned-proof-doubts-the-heir.md)
 - [A healthy step was redone as another step](step-is-redone-with-other-bits.md)
+- [A healthy `Trainer` run stays withdrawn if an inexact restart's checkpoint is pruned](a-pruned-inexact-restart-cannot-be-proved.md)
 - [A hidden write got a healthy chip named](hidden-write-gets-a-healthy-chip-named.md)
 - [A hook could not call `replayaudit`](a-hook-cannot-call-replayaudit.md)
 - [A hook's limit was saved up](hook-limit-is-saved-up.md)
@@ -248,6 +146,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job's own service hung commands and restarts](own-service-hangs-commands-and-restarts.md)
 - [A job's own service that could not become ready hung its commands](a-jobs-own-service-hangs-commands-and-restarts.md)
 - [A kernel's own compiler flags got a healthy chip named](a-kernels-own-flags-get-a-healthy-chip-named.md)
+- [A kill between two hosts' reports failed a generated job](a-kill-between-two-reports-fails-a-test.md)
 - [A kill in a save sent a report-only job to step 0, or tainted it](a-kill-in-a-save-starts-a-report-only-job-over.md)
 - [A kill in the first checkpoint's read-back blocked every restart](kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](kill-while-moving-aside-blocks-restarts.md)
@@ -286,30 +185,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone suspect's later steps were recommended](kept-suspects-steps-are-recommended.md)
 - [A long cut starved the check of the promises](a-long-cut-starves-the-check-of-the-promises.md)
 - [A long run's listing was stale for good](a-long-listing-is-stale-for-good.md)
+- [A look back believed any file of results](a-look-back-believes-any-file.md)
 - [A look back cleared a wrong average, and a wrong buffer](a-look-back-clears-a-wrong-average-or-buffer.md)
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
-- [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
-- [`..` led elsewhere from a linked working folder](dots-lead-elsewhere-from-a-linked-folder.md)
-- [One hung mount stopped what other machines could do](one-hung-mount-stops-what-others-could-do.md)
-- [A look back believed any file of results](a-look-back-believes-any-file.md)
-- [Findings against a chip stayed with one run, or with one process](findings-against-a-chip-stay-with-one-run-or-process.md)
-- [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
-- [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
-- [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
-- [A restarted node forgot a long run's resume point](a-restarted-node-forgets-the-resume-point.md)
-- [An export that was moved aside lost its entry to the next](a-renamed-export-loses-its-entry.md)
-- [Every user of a host could read the replay log](every-user-can-read-the-replay-log.md)
-- [One proof ended a one-host run's grades and suspects](a-proof-ends-a-one-host-runs-grades.md)
-- [Restarts hide steps from a look back, and delete the way back](restarts-hide-steps-and-ways-back.md)
-- [The dashboard advised otherwise than `status`](the-dashboard-advises-otherwise-than-status.md)
-- [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
-- [Kernels that only read a tensor ended its check at rest](kernels-that-read-hide-damage-at-rest.md)
-- [On a GPU, the budget counted checks that overlap with the step](the-clocks-count-overlapped-checks.md)
-- [Products that were not recomputed after all went unchecked](products-that-are-not-recomputed-go-unchecked.md)
-- [The stated odds did not hold for a chip that errs only in the backward pass](the-odds-were-not-the-worst-cases.md)
-- [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
+- [A loop on Accelerate got another state than it meant, or none](accelerate-gets-another-state-than-it-names.md)
+- [A loop on Accelerate that shuffles could not restart after its first epoch](a-shuffling-loop-on-accelerate-cannot-restart.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](loop-new-group-cannot-resume.md)
 - [A loop that ended by `break` or `zip` dropped a wrong update](break-drops-a-wrong-update.md)
@@ -319,6 +201,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Megatron job that was killed just after its first save did not restart by itself](megatron-killed-after-its-first-save.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](megatron-fine-tuning-cannot-resume.md)
 - [A meta tensor in a batch crashed the audit](a-batch-without-memory-crashes.md)
+- [A misprint in a traced call withdraws sound checkpoints](a-misprint-in-a-traced-call-withdraws-sound-checkpoints.md)
 - [A miss on two hosts halted nothing](a-miss-on-two-hosts-halts-nothing.md)
 - [A moment that changed just before its call left a wrong weight in the rescue checkpoint](a-moment-that-rots-before-its-call-is-rescued.md)
 - [A monitored metric that does not repeat withdrew a healthy run](a-metric-that-does-not-repeat-withdraws.md)
@@ -336,6 +219,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A new run hid that an origin's folder was gone](a-new-run-hides-that-an-origins-folder-is-gone.md)
 - [A new run lost the mark on another run's checkpoint](new-run-loses-another-runs-mark.md)
 - [A node acknowledged entries into a log that had been overwritten](an-overwritten-log-goes-unnoticed.md)
+- [A node that died in a cold start stopped all look backs](a-node-that-dies-in-a-cold-start-stops-look-backs.md)
 - [A node that may not read a checkpoint called it lost](node-that-may-not-read-calls-checkpoints-lost.md)
 - [A node that outlived an override answered from what was lost](a-node-outlives-an-override.md)
 - [A node that sees no folders missed a doubt about a run's origin](a-node-that-sees-no-folders-misses-an-origins-note.md)
@@ -355,6 +239,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A prolog that could not check its host told nobody](an-unchecked-prolog-is-silent.md)
 - [A proof across a change of ranks differed from a healthy run](a-change-of-ranks-withdraws-a-run.md)
 - [A proof cleared another save of the same step and name](a-proof-clears-another-save-of-the-same-name.md)
+- [A proof dies while its checkpoint is copied](a-proof-dies-while-the-checkpoint-is-copied.md)
 - [A proof from the other save of a restart's step withdrew a healthy Lightning run](proof-from-the-other-save-of-a-restart.md)
 - [A proof of an earlier checkpoint gave back a refuted one](earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A proof under a run's own service answered no note under a shared one](former-services-proof-answers-no-note.md)
@@ -366,6 +251,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A race in the backward pass stopped a healthy job if it showed late, or in one batch](a-late-race-stops-a-healthy-job.md)
 - [A rank with other settings, or a thread's write, got a healthy chip named](a-rank-with-other-settings-is-named.md)
 - [A rare augmentation got a healthy chip named](rare-augmentation-gets-a-healthy-chip-named.md)
+- [A reader copied a doubt that was being written](a-reader-copies-a-doubt-that-is-being-written.md)
 - [A reader's key stopped a verifier](a-readers-key-stops-a-verifier.md)
 - [A reopened vote named a healthy chip](reopened-vote-names-a-healthy-chip.md)
 - [A repair counted a step twice in a library's object](repair-counts-twice-in-a-library.md)
@@ -378,6 +264,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A repeated `ledger add` said that the node was not running](adding-a-node-twice-fails.md)
 - [A repeated `revoke` let a late `--keep` in](a-repeated-revoke-lets-a-late-keep-in.md)
 - [A replaced key set a second spool's evidence aside](a-new-key-sets-a-second-spool-aside.md)
+- [A replaced layer was saved, proved and delivered as it first was](a-replaced-layer-is-saved-as-it-first-was.md)
 - [A replaced machine answered for its successor, and a verdict was lost](replaced-machine-answers-for-its-successor.md)
 - [A replaced worker needed a checkpoint that retention had deleted](replaced-worker-needs-a-deleted-checkpoint.md)
 - [A report-only job died in a replay](report-only-job-dies-in-a-replay.md)
@@ -389,6 +276,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A rescue checkpoint had the phase of the step that failed](a-rescue-has-the-failed-steps-phase.md)
 - [A rescue deleted the checkpoint that the run began from](rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A reserved port was held by its own probe](a-reserved-port-is-held-by-its-own-probe.md)
+- [A restart after the end of training had other weights](a-restart-after-the-end-has-other-weights.md)
 - [A restart and a repair applied a gradient that the script never computes](a-rerun-replaces-a-step-that-it-does-not-repeat.md)
 - [A restart asked before the service had heard of a failed sample](restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](restart-changes-bits-with-bucket-views.md)
@@ -402,9 +290,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart overwrote training that had no manifest](unaudited-training-is-overwritten.md)
 - [A restart took a checkpoint that a verifier had just refuted](restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](restart-takes-a-stale-resume-point.md)
+- [A restart trained a layer that the loop had frozen](a-restart-trains-a-frozen-layer.md)
 - [A restart's attempts skipped ahead if the service had not heard of its run](unknown-run-counts-as-no-answer.md)
 - [A restart's pass of zeros ran hooks on a weight's accumulator](a-restarts-pass-of-zeros-runs-hooks.md)
 - [A restart's second run went on without enough memory](restart-is-run-again-without-enough-memory.md)
+- [A restarted node forgot a long run's resume point](a-restarted-node-forgets-the-resume-point.md)
+- [A restarted supervisor forgets a difference](restarted-supervisor-forgets-a-difference.md)
 - [A restore lost a dissent](a-restore-loses-a-dissent.md)
 - [A restore shut out the nodes whose keys were newer than the backup](a-restore-shuts-out-newer-keys.md)
 - [A restored folder reused an attempt's number](restored-folder-reuses-an-attempt.md)
@@ -439,14 +330,17 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A sample silently changed a healthy job](sample-silently-changes-a-healthy-job.md)
 - [A sample undid what a thread or a signal's handler had written](a-sample-undoes-other-writers.md)
 - [A save after Lightning's `fit` destroyed the certified checkpoint](a-save-after-fit-destroys-the-certified-checkpoint.md)
+- [A save into the project's folder moved the run away](a-save-moves-the-run-away.md)
 - [A save on an exception left no resume point](save-on-exception-leaves-no-resume-point.md)
+- [A save within a script's own accumulation was proved clean](a-save-within-an-accumulation-is-proved.md)
 - [A score that ranks shared by chance withdrew a healthy run](score-shared-by-chance-withdraws-a-healthy-run.md)
-- [A script that sets `fp32_precision` crashed the convicted rank](a-backends-precision-crashes-the-convicted-rank.md)
+- [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
 - [A script that sets a layer after `Audit(...)` got only its first proof](a-script-that-sets-a-layer-gets-only-one-proof.md)
+- [A script that sets `fp32_precision` crashed the convicted rank](a-backends-precision-crashes-the-convicted-rank.md)
 - [A script's exports were deleted with an old checkpoint](a-scripts-exports-are-pruned.md)
+- [A script's own pruning deleted the last good checkpoint](a-scripts-own-pruning-deletes-the-last-good-checkpoint.md)
 - [A script's second model was replaced by its first](second-fit-takes-the-first-ones-weights.md)
 - [A script's second phase could not be proved](a-second-phase-cannot-be-proved.md)
-- [A second `supervise` started a second job in the same folder](two-supervisors-run-two-jobs.md)
 - [A second attempt from step 0 lost the origin of its weights](a-second-attempt-at-step-0-loses-its-origin.md)
 - [A second chip's miss was lifted with the first](second-miss-is-lifted-with-the-first.md)
 - [A second experiment gets the weights of an old release's run](a-second-experiment-gets-an-old-releases-weights.md)
@@ -461,6 +355,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A second proof said `clean`, but its copy was unusable](second-proof-says-clean-but-is-unusable.md)
 - [A second spool was never shipped if the disk was full at the start](second-spool-is-never-shipped.md)
 - [A second spool went to the earlier job's service](second-spool-goes-to-the-earlier-jobs-service.md)
+- [A second `supervise` started a second job in the same folder](two-supervisors-run-two-jobs.md)
 - [A set of objects now and then tainted a healthy checkpoint](a-set-of-objects-taints-now-and-then.md)
 - [A signal handler's write got a healthy chip named](a-handlers-write-names-a-healthy-chip.md)
 - [A slower verifier destroyed the clean copy](slower-verifier-destroys-the-clean-copy.md)
@@ -471,6 +366,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A start at step 0 destroyed a framework's earlier checkpoints](starting-again-destroys-a-frameworks-checkpoints.md)
 - [A start at step 0 trained over what lay behind a bad save](step-0-trains-over-what-lies-behind-a-bad-save.md)
 - [A start on too few hosts closed an open case for good](too-few-hosts-close-an-open-case.md)
+- [A stateful loader in a `zip` lost a batch at each restart](a-stateful-loader-in-a-zip-loses-a-batch.md)
 - [A stateful loader inside another object was started early](a-nested-loader-is-started-early.md)
 - [A step that was redone without enough memory had other bits](step-is-redone-without-enough-memory.md)
 - [A step's second checkpoint was compared with its first](second-save-of-a-step-is-compared-with-the-first.md)
@@ -493,11 +389,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A thousand restarts put a sound run in doubt](many-restarts-put-a-run-in-doubt.md)
 - [A thread that drew from `random` tainted a healthy Lightning job](a-threads-draw-taints-a-lightning-job.md)
 - [A timer that was due at once crashed the race detector](a-timer-that-is-due-at-once-crashes-the-race-detector.md)
-- [An heir that could not read its parent's store lost a taint](an-heir-without-keys-loses-a-taint.md)
-- [A framework's failed save cost the rescue that followed](a-failed-save-costs-a-frameworks-rescue.md)
-- [A kill between two hosts' reports failed a generated job](a-kill-between-two-reports-fails-a-test.md)
-- [A loop on Accelerate that shuffles could not restart after its first epoch](a-shuffling-loop-on-accelerate-cannot-restart.md)
-- [`zip` drew a batch before the checkpoint was written](zip-draws-before-the-checkpoint.md)
 - [A turn that was left halfway got a checkpoint](a-turn-that-is-left-halfway-is-saved.md)
 - [A verifier could delete the run's files if the spool's folder held them](verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier could not use a spool that only its script names](verifier-cannot-use-the-scripts-spool.md)
@@ -516,17 +407,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier's own wrong update or sum withdrew a healthy run](a-verifiers-own-wrong-update-withdraws.md)
 - [A verifier's script could write in the audit's folder](verifier-writes-in-the-audits-folder.md)
 - [A verifier's workers outlived `supervise --verify`](a-verifier-outlives-its-supervisor.md)
+- [A `verify` that was killed lost its job's dissent](killed-verify-loses-its-dissent.md)
 - [A wait for any earlier message costs a step that changes its batch its reruns](any-earlier-wait-costs-a-changed-batch-its-reruns.md)
+- [A `Watch` called itself fresh too early](watch-is-fresh-too-early.md)
 - [A witness's later error in another run cleared the accused](later-error-of-a-witness-clears-the-accused.md)
+- [A wrapped loader repeated data on other ranks](a-wrapped-loader-repeats-data-on-other-ranks.md)
 - [A write that moves no version stops a job which waits in the next step](a-write-without-a-version-stops-a-late-wait.md)
 - [A wrong fingerprint stopped or tainted a sound job](wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong product in a compiled graph only made a suspect](compiled-products-buffer-hides-the-faulty-chip.md)
 - [A wrong sum that the gradient only returned was seen, and applied](a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](wrong-sum-is-seen-and-applied.md)
+- [Accelerate with DeepSpeed lost its first steps in silence](accelerate-with-deepspeed-loses-its-training.md)
 - [After 256 cases, a late alarm held nothing back](flood-hides-a-late-alarm.md)
 - [After 256 cases, a lone suspect was not recorded](flood-hides-a-lone-suspect.md)
 - [After 64 attempts, findings no longer reached their descendants](ancestry-ends-after-64-attempts.md)
-- [After `ledger restore`, a run went back to step 0](a-restore-goes-back-to-step-0.md)
 - [After a halt, `resume` gave the checkpoint that the operator had left](a-halted-run-offers-what-was-left.md)
 - [After a restart of the service, a tainted run was shown as clean](status-forgets-taint-after-restart.md)
 - [After a restore, `supervise` silently went back to the backup's last checkpoint](supervise-goes-back-after-a-restore.md)
@@ -535,6 +429,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [After an outage, a chip of a racy job was named](outage-names-a-chip-of-a-racy-job.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](an-outage-cuts-a-run-off-from-its-origin.md)
+- [After `ledger restore`, a run went back to step 0](a-restore-goes-back-to-step-0.md)
+- [`agent --shared` set a dead host's evidence aside](shared-agent-sets-a-dead-hosts-evidence-aside.md)
+- [`agent --shared` with the wrong credential threw a second spool out](wrong-credential-discards-a-second-spool.md)
 - [An agent forgot the named chips](agent-forgets-the-named-chips.md)
 - [An agent shipped no new run after 256 dead ones](an-agent-ships-no-new-run-after-256-dead-ones.md)
 - [An agent that a job had started kept a revoked key](a-jobs-agent-keeps-a-revoked-key.md)
@@ -549,6 +446,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An evaluation stopped a healthy FSDP2 job](an-uneven-evaluation-makes-a-suspect.md)
 - [An exact run that began through a symbolic link skipped the other run's marks](an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](exact-trainer-starts-over-without-a-path.md)
+- [An export that was moved aside lost its entry to the next](a-renamed-export-loses-its-entry.md)
+- [An heir that could not read its parent's store lost a taint](an-heir-without-keys-loses-a-taint.md)
 - [An heir was offered though nobody saw its origin's folder](an-heir-is-offered-though-nobody-sees-its-origin.md)
 - [An heir's folder of pins shut out the run's owner](heirs-pins-shut-out-their-runs-owner.md)
 - [An heir's pin failed, or made its folder again](pins-of-heirs-fail.md)
@@ -578,8 +477,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Any thread, even an idle one, kept a wrong update from naming its chip](an-idle-thread-excuses-a-wrong-update.md)
 - [Any user of the machine controlled a job's own service](another-user-controls-a-jobs-own-service.md)
 - [At the quota, `status` and `checkpoints` were not stale](status-is-fresh-at-the-quota.md)
+- [`Audit(verify=...)` got no private view of the files](verify-as-an-option-gets-no-view.md)
 - [Caps hid a halt, or the case that stopped a job](caps-hide-a-halt-or-a-stop.md)
 - [Caps on doubts changed answers](caps-on-doubts-change-answers.md)
+- [`check` did not know a host that had trained](check-does-not-know-a-host.md)
+- [`check` passed an accused host that had never called](check-passes-an-accused-host-that-never-called.md)
 - [Checkpoints kept an order of buckets that no longer fitted](a-stale-order-of-buckets.md)
 - [Clocks decided which steps belonged to a halt](clocks-place-the-steps-of-a-halt.md)
 - [Closing the audit's group could cut any other connection of the job](closing-the-group-cuts-other-connections.md)
@@ -588,11 +490,23 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Damaged notes were taken for absent](damaged-notes-are-taken-for-absent.md)
 - [DeepSpeed restarts without its random state](deepspeed-restarts-without-its-random-state.md)
 - [DeepSpeed's ZeRO 1 with float32 sums was refused](deepspeed-with-float32-sums-is-refused.md)
+- [`deliver` gave a branch that the run had given up](deliver-gives-a-branch-that-was-given-up.md)
+- [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
+- [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)
+- [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
+- [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
+- [`doctor` passed a host without its agent](doctor-passes-without-an-agent.md)
+- [`end` did not end a run whose last start was never heard](end-does-not-end-a-silent-run.md)
+- [Every user of a host could read the replay log](every-user-can-read-the-replay-log.md)
 - [Exit code 0, though nothing was done](exit-code-0-though-nothing-was-done.md)
+- [`export` gave the vendor the run's paths](export-gives-the-vendor-the-runs-paths.md)
+- [`export` ran code that a host had chosen](export-runs-code-from-a-saved-call.md)
 - [Failed saves pushed out the second good checkpoint](failed-saves-push-out-good-checkpoints.md)
 - [Faults from before its repair got a healthy chip named](old-faults-name-a-repaired-chip.md)
+- [Findings against a chip stayed with one run, or with one process](findings-against-a-chip-stay-with-one-run-or-process.md)
 - [Five limits of the exact library that we looked at again (open)](limits-of-the-exact-library.md)
 - [Four small gaps in frameworks' starts and restarts](small-gaps-in-frameworks-starts.md)
+- [Four ways in which a delivered model escaped its mark](an-export-escapes-its-mark.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
 - [Full spools hid the service's feedback](full-spools-hide-the-feedback.md)
 - [Generating kernels for witnesses could end a healthy job](generating-kernels-ends-a-healthy-job.md)
@@ -602,6 +516,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Hidden state that reruns agree on changed a job](hidden-state-that-reruns-agree-on.md)
 - [Hooks missed a suspect's new host name](hooks-miss-a-suspects-new-host-name.md)
 - [Hosts that a hook always refused took all of its places](failing-hosts-take-all-of-a-hooks-places.md)
+- [Kernels that only read a tensor ended its check at rest](kernels-that-read-hide-damage-at-rest.md)
+- [`ledger backup` replaced a backup that it could not read](backup-replaces-what-it-cannot-read.md)
+- [`ledger members` missed an old address in a node's `--cluster`](ledger-members-misses-an-old-address.md)
+- [`lift-halt` could not trust an unlisted checkpoint](lift-halt-cannot-trust-an-unlisted-checkpoint.md)
+- [`lift-halt` said that it trusted one checkpoint, and trusted another](lift-halt-says-it-trusts-another.md)
 - [Lightning deleted the newest certified checkpoint to make a link](lightning-link-deletes-last.md)
 - [Lightning experiments that differ only in `version_N` look like a restart](lightning-versions-look-like-a-restart.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](lightning-resumes-from-withdrawn-last-ckpt.md)
@@ -609,19 +528,25 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Lightning's hooks tainted every checkpoint of a healthy job](lightning-hooks-taint-every-checkpoint.md)
 - [Limits of the service that stay](limits-of-the-service-that-stay.md)
 - [Logging a step's time made every chip a suspect](logging-a-step-time-makes-every-chip-a-suspect.md)
+- [`Machine` cleared a host in a run that it did not know](machine-in-an-unknown-run.md)
 - [Megatron's asynchronous save lost all training](megatron-async-save-loses-all-training.md)
+- [Megatron's replayers differ from its job](megatrons-replayers-differ-from-its-job.md)
 - [Moving a node lost the quorum](moving-a-node-loses-the-quorum.md)
 - [News of a lift that a restore had undone counted for the next one](news-of-an-undone-lift-counts-for-the-next.md)
 - [NFS could hide a new note from a restart](nfs-hides-a-new-note-from-a-restart.md)
 - [No alert fired for a lone suspect](lone-suspect-fires-no-alert.md)
 - [No checkpoint could be trusted after a move](no-trust-after-a-move.md)
+- [No proof could start on Lustre](no-proof-on-lustre.md)
 - [No rescue was written after a spoilt checkpoint](no-rescue-after-a-spoilt-checkpoint.md)
+- [Nobody compared Lightning's average of the weights](nobody-compares-lightnings-average.md)
 - [Nodes acknowledged entries without their databases](nodes-acknowledge-without-their-databases.md)
+- [Nodes on slow disks elected no leader](slow-disks-elect-no-leader.md)
 - [NumPy arrays, and what a Lightning hook saves, were not read back](arrays-and-hook-state-not-read-back.md)
 - [Odd sums crashed a healthy job](odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](old-disks-start-without-nodes-added-again.md)
 - [Old hosts confirmed a folder that was rolled back](hosts-confirm-a-rolled-back-folder.md)
 - [On a GPU, a healthy job's products failed their checksums](healthy-products-fail-their-checksums-on-a-gpu.md)
+- [On a GPU, the budget counted checks that overlap with the step](the-clocks-count-overlapped-checks.md)
 - [On a GPU, two streams could lose a term of a sum's check](two-streams-lose-a-term-of-a-sums-check.md)
 - [On NCCL, a tally waited behind a posted receive](a-tally-waits-behind-a-posted-receive.md)
 - [On one host, retention deleted the only good checkpoint](one-host-prune-deletes-the-only-good-checkpoint.md)
@@ -635,9 +560,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One full disk blocked the cold start](one-full-disk-blocks-the-cold-start.md)
 - [One host that misread files got every checkpoint marked as damaged](one-bad-reader-condemns-every-checkpoint.md)
 - [One host's credential could stall every node](one-outsider-stalls-every-node-and-cannot-be-revoked.md)
+- [One hung mount stopped what other machines could do](one-hung-mount-stops-what-others-could-do.md)
 - [One node with an old list of revocations stopped the cluster](an-old-list-of-revocations-stops-the-cluster.md)
 - [One old disk erased the other two](one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [One proof ended a one-host run's grades and suspects](a-proof-ends-a-one-host-runs-grades.md)
 - [One rank's lost step log ended all later proofs](a-lost-step-log-ends-all-proofs.md)
 - [One rotten bit under a running node cut a backup short](a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](one-folder-takes-a-nodes-memory.md)
@@ -645,23 +572,39 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Open: a bad switch port gets its host's chip named](a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
+- [Other names tainted all of a healthy `Trainer`'s checkpoints](other-names-taint-a-trainers-checkpoints.md)
 - [Other services missed a halt's unreported steps](other-services-miss-a-halts-unreported-steps.md)
 - [Outsiders can fail `check` for a host that has not trained](outsiders-fail-check-for-a-host-that-has-not-trained.md)
 - [Past 524,288 chips, a run forgot the oldest](a-run-forgets-its-oldest-chips.md)
 - [Persistent loader workers gave a restart or a proof other dropout](persistent-workers-shift-the-generator.md)
 - [Probes got a healthy chip named more often](probes-get-a-healthy-chip-named-more-often.md)
+- [Products that were not recomputed after all went unchecked](products-that-are-not-recomputed-go-unchecked.md)
+- [`push_to_hub` published the run's secret, its ledger and real training inputs](push-to-hub-publishes-the-runs-secret.md)
 - [Putting back hidden state broke healthy jobs](putting-back-breaks-a-healthy-job.md)
 - [PyTorch 2.11 spills an infinite operand into another row](an-old-kernel-spills-infinity.md)
 - [Ranks could write to one page of `.metadata`](ranks-share-a-large-page-of-metadata.md)
 - [Ranks were left waiting after a refusal for a damaged note](first-rank-exits-before-others-hear-of-failing-storage.md)
 - [Records under a wrong host name blocked a run for good](misnamed-records-block-a-run.md)
+- [`repair` missed a failed test, and believed an outsider's](repair-misses-a-failed-test.md)
 - [Repeated deliveries held up a new verdict](repeated-deliveries-hold-up-a-verdict.md)
 - [Replacing a key could shut out good holders, or let a revoked one back in](replacing-keys-shuts-out-good-holders.md)
+- [`REPLAYAUDIT_DIR` was ignored in silence](other-words-for-a-variable-are-ignored.md)
+- [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](report-only-false-turns-report-only-on.md)
+- [`REPLAYAUDIT_RESUME` loaded a doubtful checkpoint with only a warning](an-order-overrides-a-doubt.md)
 - [Replays advanced state that was not put back](replays-advance-state-that-is-not-put-back.md)
 - [Replays of a V-shaped pipeline counted a gradient twice](replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md)
 - [Replicas on one host passed each other's samples](replicas-on-one-host-pass-each-others-samples.md)
 - [Reruns changed a context variable, and so the job](reruns-change-a-context-variable.md)
 - [Reruns repeated a child process's work](reruns-repeat-a-child-process.md)
+- [Restarts hide steps from a look back, and delete the way back](restarts-hide-steps-and-ways-back.md)
+- [Restarts put off the look back, and end its replayers](restarts-put-off-the-look-back.md)
+- [`resume --accept screened` passed over a proved copy of the same step](a-proved-copy-is-passed-over.md)
+- [`resume` gave step 0 for a job with convolutions](resume-gives-step-0-for-a-convolutional-job.md)
+- [`resume` gave step 0 in place of a lone checkpoint that the service lacked](step-0-in-place-of-a-lone-checkpoint.md)
+- [`resume` gave the training that was given up](resume-gives-the-training-that-was-given-up.md)
+- [`resume` passed over an I/O error of a checkpoint's folder](resume-passes-over-an-io-error-of-a-checkpoints-folder.md)
+- [`resume` recommended a large checkpoint that had rotted](resume-does-not-hash-a-large-checkpoint.md)
+- [`resume` trusted a ledger that had lost a halt](resume-trusts-a-ledger-that-lost-a-halt.md)
 - [Retention broke an archived checkpoint through its link](retention-follows-a-link.md)
 - [Retention deleted a pin after a restart by another path](retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention deleted checkpoints during a halt that it had not heard of](retention-deletes-during-a-halt.md)
@@ -677,12 +620,53 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Some exports of a tainted run had no note, or a stale one](some-exports-have-no-note.md)
 - [Some exports of a tainted run were taken as given](odd-exports-lose-their-taint.md)
 - [Some loads escaped the check of grade and doubts](loads-escape-the-check-of-grade-and-doubts.md)
+- [`status` advised a proof that had just failed](status-advises-a-proof-that-has-failed.md)
+- [`status` hung on a dead mount](status-hangs-on-a-dead-mount.md)
+- [`status` missed records that were set aside in a second spool](status-misses-records-set-aside-in-a-second-spool.md)
 - [`status` overstated how far back the log reaches](status-overstates-the-logs-reach.md)
+- [`status` was healthy though the last save had failed](status-is-healthy-though-the-last-save-failed.md)
+- [Step logs were deleted that a proof needed](step-logs-are-deleted-that-a-proof-needs.md)
 - [Steps that one host trained alone became `clean`](one-hosts-steps-become-clean.md)
 - [Stock options kept a framework's healthy run from being proved](stock-options-fail-a-frameworks-proof.md)
 - [Sums after the optimizer's step kept their buffers](sums-after-the-step-keep-their-buffers.md)
+- [`supervise --verify` passed a corrupt final model](verify-passes-a-last-save-without-a-grade.md)
+- [`supervise --verify` succeeded without a clean last checkpoint](supervise-succeeds-without-a-clean-last-checkpoint.md)
+- [`supervise --verify` tainted a healthy run and dropped a healthy host](supervise-rolls-back-a-healthy-run.md)
+- [`supervise` began at step 0 directly below a bare mount point](supervise-starts-over-in-a-bare-mount-point.md)
+- [`supervise` began at step 0 while the storage was away](supervise-starts-over-without-its-storage.md)
+- [`supervise` called a doubtful result a success](supervise-calls-a-doubtful-result-a-success.md)
+- [`supervise` called a job that it never heard of a success](supervise-calls-an-unheard-job-a-success.md)
+- [`supervise` can exit with 0 for a bad result](supervise-succeeds-though-the-result-is-bad.md)
+- [`supervise` changed the grade that a job accepts](supervise-changes-the-accepted-grade.md)
+- [`supervise` could not see its run, and did not say so](supervise-goes-blind.md)
+- [`supervise` did not wait for a run's first evidence](supervise-waits-for-no-first-evidence.md)
+- [`supervise` dropped the checkpoint that a run was to begin from](supervise-drops-the-checkpoint-to-begin-from.md)
+- [`supervise` exited with 0 though the run was halted, or its last save was tainted](supervise-succeeds-with-a-halt-or-a-tainted-save.md)
+- [`supervise` gave up before a bad network path was singled out](supervise-gives-up-before-a-path-is-singled-out.md)
+- [`supervise` gives its verifier other arguments](supervise-gives-its-verifier-other-arguments.md)
+- [`supervise` gives up on a job that saves under one name](supervise-gives-up-on-a-job-that-advances.md)
+- [`supervise` ignores the naming of a chip that has left the job](supervise-ignores-a-chip-that-has-left.md)
+- [`supervise` kept a chip that another run had named](supervise-keeps-a-chip-that-another-run-named.md)
+- [`supervise` kept a lone suspect with spares idle](supervise-keeps-a-lone-suspect.md)
+- [`supervise` kept a named chip's new host](supervise-keeps-a-named-chips-new-host.md)
+- [`supervise` kills a slow rescue](supervise-kills-a-slow-rescue.md)
+- [`supervise` leaves `Trainer`'s best model in doubt](supervise-leaves-the-best-model-in-doubt.md)
+- [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
+- [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
+- [`supervise` passes a job that was sent back and did nothing](supervise-passes-a-job-that-was-sent-back-and-did-nothing.md)
+- [`supervise` restarted a broken job for ever](supervise-restarts-a-broken-job-for-ever.md)
+- [`supervise` retried a chip that only the run's folder convicts](supervise-retries-a-chip-that-only-the-folder-convicts.md)
+- [`supervise` started over among checkpoints](supervise-starts-over-and-destroys-checkpoints.md)
+- [`supervise` starts over if the run's folder lies directly in a mount point that is bare](supervise-starts-over-below-a-bare-mount-point.md)
+- [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](supervise-succeeds-on-one-hosts-report.md)
+- [`supervise` swapped a checkpoint that a script went back to](supervise-swaps-a-checkpoint-that-a-script-goes-back-to.md)
+- [`supervise` takes a hidden crash for a success](supervise-takes-a-hidden-crash-for-a-success.md)
+- [`supervise` trained on beside another run's suspect or verdict](supervise-ignores-other-runs.md)
+- [`supervise` trained on though two verifiers agreed against the run](supervise-trains-on-though-two-verifiers-agree.md)
+- [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
+- [`supervise` went blind once its credential had expired](supervise-is-blind-once-its-key-expires.md)
+- [`test-host` passed a host that got updates wrong](test-host-passes-a-host-that-erred-in-updates.md)
 - [Tests called a starved job hung](starved-jobs-are-called-hung.md)
-- [The `verify` command in a job's log did not work](the-logged-verify-command-fails.md)
 - [The advice for a damaged or unaudited checkpoint led nowhere](advice-for-a-bad-checkpoint-leads-nowhere.md)
 - [The audit ended report-only DeepSpeed jobs](the-audit-ends-a-report-only-deepspeed-job.md)
 - [The audit's own reading changed the job](the-audits-own-reading-changes-the-job.md)
@@ -690,6 +674,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The backup of an emptied ledger replaced the good one](backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The campaign deleted a folder that an agent still wrote in](the-campaign-deletes-a-folder-that-an-agent-writes-in.md)
+- [The dashboard advised otherwise than `status`](the-dashboard-advises-otherwise-than-status.md)
 - [The dashboard showed "Repaired" over a fresh suspicion](the-dashboard-shows-repaired-over-a-fresh-suspicion.md)
 - [The dashboard showed one run's answer under another's name](the-dashboard-shows-another-runs-answer.md)
 - [The dashboard showed six untrue things](the-dashboard-shows-outdated-answers.md)
@@ -698,6 +683,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The launcher left FlashAttention and Transformer Engine free to race](attention-libraries-are-not-deterministic.md)
 - [The ledger's quota had no alert](the-quota-has-no-alert.md)
 - [The library took notes that it could not read for none](unreadable-notes-pass-for-none-in-the-library.md)
+- [The limits of recovery do not fit together](the-limits-of-recovery-do-not-fit-together.md)
 - [The mark of an export did not follow its doubt](marks-of-exports-go-stale.md)
 - [The new run after a lost secret forgot its past](a-run-after-a-lost-secret-forgets-its-past.md)
 - [The note of a failed save condemned later files of that name](a-failed-saves-note-condemns-later-files.md)
@@ -708,11 +694,16 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The rehearsal crashed on PyTorch 2.11](rehearsal-crashes-on-pytorch-2-11.md)
 - [The runbook shipped a second spool unchecked](runbook-ships-a-second-spool-unchecked.md)
 - [The side channel stopped accepting, or accepted another's callers](side-channel-stops-accepting.md)
+- [The Slurm example waited for ever for a drained node](the-slurm-example-waits-for-a-drained-node.md)
 - [The stand-in's workers waited an hour for a dead coordinator](rendezvous-waits-for-dead-coordinator.md)
+- [The stated odds did not hold for a chip that errs only in the backward pass](the-odds-were-not-the-worst-cases.md)
+- [The `verify` command in a job's log did not work](the-logged-verify-command-fails.md)
 - [The wrong result of a sum was blamed on the script](wrong-result-of-a-sum-is-blamed-on-the-script.md)
 - [Three damaged messages name nobody after a damaged probe (open)](three-damaged-messages-name-nobody-after-a-probe.md)
 - [Three more caps changed an answer](three-caps-change-an-answer.md)
+- [Three ordinary crashes end `supervise`](ordinary-crashes-end-supervise.md)
 - [Too many open alarms tainted a sound run](too-many-open-alarms-taint-a-sound-run.md)
+- [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](titan-deletes-what-it-takes-for-abandoned.md)
 - [TorchTitan's `async_with_pinned_mem` was refused](titans-pinned-memory-saves-are-refused.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](sigterm-checkpoint-destroys-the-certified-one.md)
@@ -724,8 +715,35 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Two kinds of right sum look wrong, and stop a healthy job](sums-that-look-wrong-stop-a-healthy-job.md)
 - [Two late findings missed an answer](two-late-findings-miss-an-answer.md)
 - [Two ranks that scaled their own gradients were stopped as suspects](two-ranks-with-their-own-numbers-are-stopped.md)
+- [Two replaced hosts lose the log](two-replaced-hosts-lose-the-log.md)
+- [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
 - [Two verifiers' word got a host drained](verifiers-get-a-host-drained.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](supervise-with-max-restarts-goes-back-to-step-0.md)
+- [Under the launcher no update had a ballot](no-ballot-under-the-launcher.md)
+- [`verify --follow` crossed a restart whose checkpoint was pruned](follow-crosses-a-pruned-restart.md)
+- [`verify --follow` deleted the clean copies of earlier training](follow-deletes-earlier-training.md)
+- [`verify --follow` deleted the clean copy that another run began from](follow-deletes-another-runs-origin.md)
+- [`verify --follow` deleted the only usable clean copy](follow-deletes-the-only-usable-clean-copy.md)
+- [`verify --follow` hung once the job's own service ended](follow-hangs-once-the-jobs-own-service-ends.md)
+- [`verify --follow` never got past a restart](follow-never-gets-past-a-restart.md)
+- [`verify --follow` proved nothing beside `save_last=True`](follow-proves-nothing-beside-save-last.md)
+- [`verify` and `end` answered from a run's former service](verify-answers-from-a-former-service.md)
+- [`verify` called a checkpoint the newest on a stale answer](verify-takes-a-stale-answer.md)
+- [`verify` deleted files that were not its own, and took unreadable ones for none](proofs-delete-what-they-did-not-write.md)
+- [`verify` failed if the output path had two dots](verify-fails-if-the-output-path-has-two-dots.md)
+- [`verify` hid an input that the run wrote again](verify-hides-the-scripts-inputs.md)
+- [`verify` named a healthy chip after a file was edited](verify-names-a-healthy-chip.md)
+- [`verify` passes over a copy that a restart needs](verify-passes-over-a-copy-that-a-restart-needs.md)
+- [`verify` proved the training that had been given up](verify-proves-abandoned-training.md)
+- [`verify` took a rotten copy for a proof](verify-takes-a-rotten-copy-for-a-proof.md)
+- [`verify` took its own start, or its own error, for a fault of the run](verify-takes-every-difference-for-a-fault.md)
+- [`verify` was offered where no proof could pass](verify-is-offered-where-no-proof-can-pass.md)
+- [`verify` withdraws a healthy run whose second DDP joins just after a proved checkpoint](a-late-second-ddp-fails-its-proof.md)
+- [`verify` withdrew a healthy run that an older release had restarted](an-older-releases-restart-is-withdrawn.md)
+- [`verify` withdrew a healthy run whose script is not seeded](an-unseeded-run-is-withdrawn.md)
+- [`verify` withdrew a restart from an old release's accumulation](a-restart-from-an-old-accumulation-is-withdrawn.md)
+- [`verify` withdrew a restart whose callback evaluates first](a-restart-whose-callback-evaluates-first-is-withdrawn.md)
+- [`verify` withdrew a `Trainer` run that evaluates by epochs](verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
 - [Weights that a framework's hook loaded lost their taint](a-hook-loads-tainted-weights.md)
 - [Weights that a script loaded after `Audit(...)` lost their run's marks](weights-that-are-loaded-late-lose-their-marks.md)
 - [Weights that a script saved with `torch.save` lost their run's taint](a-bare-export-loses-its-taint.md)
@@ -734,12 +752,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](weights-that-are-set-before-the-loop.md)
 - [What a framework's save read was charged to the next step, or to none](what-a-save-reads-is-charged-to-the-next-step.md)
 - [What was found just after a move missed the run's heirs](findings-just-after-a-move-miss-its-heirs.md)
+- [Whether a left turn was whole was guessed](left-turns-were-judged-by-a-guess.md)
 - [Who took part in an attempt was guessed from certificates](who-took-part-was-guessed-from-certificates.md)
 - [Who was named depended on the order in which evidence arrived](storm-loses-a-case.md)
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](a-late-naming-lets-a-barred-witness-count.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](an-insecure-node-accepts-any-host-name.md)
-- [With `REPLAYAUDIT_SERVICE` set, commands did not find a run that has its own service](variable-hides-a-runs-own-service.md)
 - [With an empty host name, nothing was certified and nothing said so](an-empty-host-name-silently-certifies-nothing.md)
+- [With `REPLAYAUDIT_SERVICE` set, commands did not find a run that has its own service](variable-hides-a-runs-own-service.md)
 - [With standing agents a framework deleted what awaited a certificate](standing-agents-let-a-framework-delete-what-awaits-a-certificate.md)
 - [With TLS, a named host whose agent was down passed `check`](named-host-without-an-agent-passes-check.md)
 - [With TLS, a run refused its repaired chip in another host](repaired-chip-in-another-host-is-refused.md)
@@ -749,23 +768,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Workers got the operator's credential](workers-get-the-operators-credential.md)
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)
-- [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)
-- [`verify` took a rotten copy for a proof](verify-takes-a-rotten-copy-for-a-proof.md)
-- [A replaced layer was saved, proved and delivered as it first was](a-replaced-layer-is-saved-as-it-first-was.md)
-- [A restart trained a layer that the loop had frozen](a-restart-trains-a-frozen-layer.md)
-- [A wrapped loader repeated data on other ranks](a-wrapped-loader-repeats-data-on-other-ranks.md)
-- [Whether a left turn was whole was guessed](left-turns-were-judged-by-a-guess.md)
-- [A stateful loader in a `zip` lost a batch at each restart](a-stateful-loader-in-a-zip-loses-a-batch.md)
-- [Step logs were deleted that a proof needed](step-logs-are-deleted-that-a-proof-needs.md)
-- [A loop on Accelerate got another state than it meant, or none](accelerate-gets-another-state-than-it-names.md)
-- [Accelerate with DeepSpeed lost its first steps in silence](accelerate-with-deepspeed-loses-its-training.md)
-- [A save into the project's folder moved the run away](a-save-moves-the-run-away.md)
-- [A save within a script's own accumulation was proved clean](a-save-within-an-accumulation-is-proved.md)
-- [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
-- [A conjugate buffer tainted every checkpoint](a-conjugate-buffer-makes-suspects.md)
-- [`deliver` gave a branch that the run had given up](deliver-gives-a-branch-that-was-given-up.md)
-- [A restart after the end of training had other weights](a-restart-after-the-end-has-other-weights.md)
-- [`supervise` swapped a checkpoint that a script went back to](supervise-swaps-a-checkpoint-that-a-script-goes-back-to.md)
-- [Nobody compared Lightning's average of the weights](nobody-compares-lightnings-average.md)
-- [A script's own pruning deleted the last good checkpoint](a-scripts-own-pruning-deletes-the-last-good-checkpoint.md)
-- [`status` was healthy though the last save had failed](status-is-healthy-though-the-last-save-failed.md)
+- [`zip` drew a batch before the checkpoint was written](zip-draws-before-the-checkpoint.md)
+- [`~` in an option became a local folder](tilde-becomes-a-local-folder.md)
