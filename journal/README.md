@@ -122,7 +122,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [The costs that were still unmeasured](the-costs-that-were-unmeasured.md) |
 | | [Forty days of restarts](forty-days-of-restarts.md) |
 | | [Saving in the background](saving-in-the-background.md) |
-| | [Leads after 0.4.0](leads-after-0.4.0.md) |
+| | [Leads after 0.4.0](leads-after-0.4.0.md), and [after 0.4.0.dev10](leads-after-0.4.0.dev10.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | Not in the product: [a run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |
 | | [Object stores in Go](object-stores-in-go.md) |

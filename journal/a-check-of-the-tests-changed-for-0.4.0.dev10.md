@@ -4,7 +4,7 @@ A model that wrote none of the changes read every change to an existing test fro
 
 | Test | Change | Finding |
 |---|---|---|
-| `test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost` | Added as an expected failure, with breaks in step 2. With its fix, the breaks moved to step 5 and the mark went | **Weaker.** The fix learns nothing from step 1, which is sampled. So breaks in step 2 should still give wrong bits, as they probably did at 9e0bf51e. No test or known issue shows that |
+| `test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost` | Added as an expected failure, with breaks in step 2. With its fix, the breaks moved to step 5 and the mark went | **Weaker.** The fix learns nothing from step 1, which is sampled. So breaks in step 2 should still give wrong bits, as they probably did at 9e0bf51e. They do, and that case is again an expected failure and a known issue |
 | `tests/deployment/upgrade.sh`, its crashes | Each waits 15 s first | **Weaker timing.** No crash can fall within a background save, and the check depends on the clock |
 | The script of Lightning's wrong average that a look back cleared | Its copy leaves out the fault that names the chip, which no longer strikes | **Weaker.** It shows that the save catches the average, and tries no look back. `test_a_callbacks_average_keeps_the_doubt_of_the_step_that_saves_it` tries one, with a script's own callback |
 | `test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself`, `test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change` | One lost its long interval, and the other its middle start | Were weaker, and are restored. The long interval is the case in which short jobs never advanced |

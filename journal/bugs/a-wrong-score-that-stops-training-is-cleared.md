@@ -20,3 +20,5 @@ The reader had also excused a printed training loss that was scaled, or added up
 **Cost.** Without the setting, a loop that evaluates goes back to before its first evaluation after a naming. So does a `Trainer` with a callback of its own, a best model or `compute_metrics`. An earlier release's log needs the setting for any step with an evaluation.
 
 **A second review** found a stock `Trainer` whose own schedule read `state.log_history`. A schedule of the script's now ends the exception.
+
+**Still open.** That job then goes back, but to a proved checkpoint whose `log_history` has the wrong score. A proof compares only the monitored metric, since the log also holds times. Adding the log to the saved state would change the fingerprints of stored checkpoints, so it needs a marker in the step log. `test_a_wrong_score_in_trainers_log_is_not_proved` shows it.

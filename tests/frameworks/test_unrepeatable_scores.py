@@ -4,6 +4,7 @@ import pytest
 
 from tests.generated.options import CHOICES
 from tests.generated.run import Run
+from tests.support.open_bugs import StillOpenError, promise
 
 #: A line of each script, and what makes its monitored metric depend on a variable.
 SHIFTS = {
@@ -96,3 +97,25 @@ trainer.add_callback(Keeps())
 @withdraws("nothing says that the value is a score")
 def test_an_unrepeatable_score_in_a_scripts_own_state_withdraws_nothing(tmp_path, service):
     healthy_run_is_not_withdrawn(tmp_path, service, "1", "012", KEEPS_SCORE)
+
+
+READS_THE_LOG = """
+import os
+trainer.compute_metrics = lambda _: {"score": float(os.environ["SHIFT"])}
+class Stops(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        is_solved = any(each.get("eval_score") for each in state.log_history)
+        control.should_training_stop |= is_solved and state.global_step == 10
+trainer.add_callback(Stops())
+"""
+
+
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="A proof leaves out `log_history`.")
+def test_a_wrong_score_in_trainers_log_is_not_proved(tmp_path, service):
+    options = {name: each[0] for name, each in CHOICES["trainer"].items()}
+    options |= {"kind": "trainer", "save": "epoch", "evaluate": "epoch"}
+    run = Run(tmp_path, service, options, {"trainer.train(": f"{READS_THE_LOG}trainer.train("})
+    assert not run.launch(SHIFT="1").error
+    run.verify(run.saves()[8], [{"SHIFT": "0"}] * 2)
+    states = tmp_path.glob("**/*-verified/*/trainer_state.json")
+    promise(not any('"eval_score": 1.0' in each.read_text() for each in states))

@@ -16,6 +16,7 @@ from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.checkpoint import saving, shards
 from tests.support import framework_jobs
+from tests.support.open_bugs import StillOpenError, promise
 from tests.support.ranks import on_ranks
 
 RANKS, STEPS = 3, 6
@@ -78,6 +79,7 @@ TROUBLES = {
     "errors": storage("*", error=errno.EIO),
     "bad files": storage("*"),
     "full twice": storage("*-step-[23]/*", error=errno.ENOSPC),
+    "full at the end": storage(f"*-step-{STEPS}/*", error=errno.ENOSPC),
     "full": storage("*", error=errno.ENOSPC),
 }
 
@@ -147,6 +149,13 @@ def test_a_job_stops_once_it_cannot_be_saved(
     tmp_path, service, trouble, troubled, options, outcome
 ):
     assert train(tmp_path, service, trouble, troubled, **options) == outcome
+
+
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="Only `status` tells of it.")
+def test_a_job_whose_last_save_fails_does_not_end_well(tmp_path, service):
+    ending, _, saved = train(tmp_path, service, "full at the end", [0, 1, 2])
+    assert saved == [*range(STEPS)]
+    promise(ending != "finished")
 
 
 def test_the_folders_notes_cover_a_checkpoint_that_was_written_again(tmp_path, service):

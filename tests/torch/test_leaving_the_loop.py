@@ -12,6 +12,7 @@ import torch.distributed as dist
 from torch.optim.lr_scheduler import LinearLR
 
 from replayaudit.torch import Audit, leaving
+from tests.support.open_bugs import StillOpenError, promise
 from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 from tests.torch.test_whole_updates import sharded
 
@@ -341,6 +342,21 @@ def test_jobs_that_are_shorter_than_the_time_between_checkpoints_advance(tmp_pat
     assert [min(train(step).states) for step in (3, 3, 5)] == [1, 1, 4]
     last = train(None)
     assert (list(last.states), last.first_difference(train(None, audited=False))) == ([6], None)
+
+
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="The turn may not have been whole.")
+def test_a_job_that_leaves_at_a_turns_end_repeats_no_step(tmp_path):
+    train = partial(run, tmp_path, leaves_after, ranks=1, checkpoint_every=10)
+    assert train(3).error == ""
+    promise(min(train(None).states) == 4)
+
+
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="No whole turn has shown the change.")
+def test_a_change_that_two_breaks_in_the_second_step_have_skipped_is_not_lost(tmp_path):
+    train = partial(run, tmp_path, leaves_before_a_clamp, ranks=1, checkpoint_every=10)
+    train(2), train(2)
+    again = train(None)
+    promise(again.error or again.first_difference(train(None, audited=False)) is None)
 
 
 def test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost(tmp_path):

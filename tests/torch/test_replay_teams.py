@@ -8,11 +8,15 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
 from replayaudit.torch.history.log_files import RankLog
 from tests.support import like_nccl
+from tests.support.open_bugs import StillOpenError, promise
 from tests.torch.logged_jobs import findings, replay, spoil
 from tests.torch.small_jobs import DDP, NOW, run
 
@@ -144,3 +148,37 @@ def test_a_team_gives_no_step_after_a_cut_in_a_partners_log(faulty):
 def test_replayers_that_make_no_sound_team_replay_nothing(faulty, hosts, problem):
     [(step, said)] = findings(replayed(faulty, pipelines, "", 4, hosts)).items()
     assert step is None and problem in said
+
+
+def sharded_stages(me, stages):
+    """Two wide blocks under FSDP2, with a stage for each or for both."""
+    mesh = init_device_mesh("cpu", (stages, me.size // stages), mesh_dim_names=("stage", "shard"))
+    place, blocks = mesh["stage"].get_local_rank(), range(2 // stages)
+    model = nn.Sequential(
+        *(nn.Sequential(nn.Linear(32, 8192), nn.SiLU(), nn.Linear(8192, 32)) for _ in blocks)
+    )
+    for each in (*model, model):
+        fully_shard(each, mesh=mesh["shard"])
+    if stages == 1:
+        return me.train(model, count=STEPS, replay_log=True)
+    like, group = torch.empty(4, 32, requires_grad=True), mesh["stage"].get_group()
+    inputs = like if place else like.detach()
+    stage = PipelineStage(model, place, stages, torch.device("cpu"), inputs, like, group=group)
+    schedule = Schedule1F1B(stage, 2, loss_fn=nn.functional.mse_loss)
+
+    def gradient(rows):
+        schedule.step(target=rows) if place else schedule.step(rows)
+
+    me.train(model, gradient, STEPS, replay_log=True)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="Its sums look like activations.")
+def test_a_pipeline_logs_no_more_of_its_gradients(tmp_path):
+    sizes = []
+    for stages in 1, 2:
+        ending = run(tmp_path / str(stages), sharded_stages, stages, ranks=4)
+        files = filter(os.path.isfile, ending.folder.glob("replay-log/**/*"))
+        sizes.append(sum(map(os.path.getsize, files)))
+        assert sizes[-1] and not ending.error
+    promise(sizes[1] < 1.2 * sizes[0])

@@ -1,0 +1,57 @@
+"""Recoveries of the frameworks that take more training or help than they should."""
+
+import json
+import sys
+
+import pytest
+
+from tests.frameworks.test_look_back import LOGGED
+from tests.frameworks.test_megatron import Megatron
+from tests.frameworks.test_titan import Titan
+from tests.support.framework_jobs import fault
+from tests.support.open_bugs import StillOpenError, promise
+from tests.torch.logged_jobs import look_back_on
+
+
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="The script loads its last save.")
+def test_megatron_begins_again_when_told_to(tmp_path, service):
+    job = Megatron(tmp_path, service, ranks=2)
+    assert job.errors() == {""}
+    [error] = job.errors(REPLAYAUDIT_RESUME="from-scratch")
+    assert not error or "must not load a checkpoint" in error
+    promise(not error)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="Its mask is made between steps.")
+def test_torchtitan_with_a_large_block_mask_is_cleared(tmp_path, service):
+    job = Titan(tmp_path, service)
+    job.config, tokens = "llama_with_flex_attention", 1056
+    job.recipe = {
+        "training.steps": 2,
+        "training.num_tokens_per_microbatch_per_dp_rank": tokens,
+        "training.num_tokens_per_train_step": job.ranks * tokens,
+    }
+    assert job.errors(**LOGGED) == {""}
+    found = look_back_on(job, job.errors, 2)[2]
+    assert found == "matches" or "too large to replay" in found
+    promise(found == "matches")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="It ends at the last checkpoint.")
+def test_a_look_back_clears_the_steps_of_torchtitans_final_model(tmp_path_factory, service):
+    job, other = (Titan(tmp_path_factory.mktemp(each), service) for each in ("job", "other"))
+    assert job.errors(**LOGGED) == {""}
+    assert other.errors(faults=[fault(3, bits=[14])]) != {""}
+    assert [chip for chip, _ in other.named] == ["h1/cpu1"]
+
+    env = job.env | LOGGED | {"REPLAYAUDIT_HOST": "s0", "RECIPE": json.dumps(job.recipe)}
+    replayer = ["env", *(f"{name}={value}" for name, value in env.items()), sys.executable]
+    replayer += "-m", "torch.distributed.run", "--standalone", "--local-addr", "127.0.0.1"
+    replayer += "-m", "replayaudit.launch", job.script, "--module", "titan_on_cpu"
+    replayer += "--config", job.config, "--output-dir", job.output
+    [notes] = job.root.rglob("logged")
+    said = service.command("look-back", notes.parent, "--", *replayer, timeout=900)
+    assert said.returncode == 0, said.stderr
+    promise(not list(job.output.rglob("*IN-DOUBT*")))
