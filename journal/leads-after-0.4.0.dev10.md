@@ -19,7 +19,7 @@ The known issues have the open bugs that a test shows. These have no test yet. T
 - After a restart the dashboard can miscount a run's hosts.
 - Step logs are never deleted. For the brief's run that is about 104 GB, by calculation.
 - None of these was timed: a replay log of 45,000 steps, checksums in at least 80% of the steps, samples of FSDP2's own calls, and one more collective in each start and save.
-- `make upgrade` fails at its restore, since its script does not vouch for the restored ledger. Its crashes wait 15 s, so none falls within a background save.
+- The crashes of `make upgrade` wait 15 s, so none falls within a background save.
 
 ## Fixes to try for known issues
 

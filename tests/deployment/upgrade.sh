@@ -176,6 +176,7 @@ cluster() {
 
     use new
     expect 0 Restored replayaudit ledger restore backup --data n1
+    rm -f {.,supervised}/checkpoints/attempts/*.ledger-* # Vouches for the runs, as docs/operations.md says.
     for each in 1 2 3; do serve $each; done
     eventually 'replayaudit ledger members'
     answers | diff before -
