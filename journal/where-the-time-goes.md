@@ -126,3 +126,8 @@ In two small runs the restart went back beyond the rescue checkpoint, once by 12
 
 One machine of 70 vanished during the rehearsal, so bring spares.
 Nothing larger than 4,096 ranks was tried.
+
+## The brief's own run
+
+The question for a cluster: what do 4,096 ranks lose with steps of 6 s, uneven ranks, the log, background saves, and hosts that die in a step and in a save?
+One machine has room for about 128 ranks, and no network or shared storage to queue at.

@@ -4,6 +4,7 @@ Linux counts how long the main thread ran, and how long it queued for a core. Fo
 time it was blocked. A second thread looks at random moments at where, in the kernel and in Python.
 """
 
+import json
 import os
 import random
 import socket
@@ -14,7 +15,7 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 from replayaudit.group.tally import Tally
 
@@ -37,10 +38,13 @@ class Meter:
     """Make it on the main thread. `clock_offset_s` turns this machine's time into machine 0's."""
 
     def __init__(
-        self, clock_offset_s: float, calls: Callable[[], dict[str, int]], watches_machine: bool
+        self,
+        clock_offset_s: float,
+        calls: Callable[[], dict[str, int]],
+        watches_machine: bool,
+        record: TextIO,
     ) -> None:
-        self._calls = calls
-        self.phases: list[dict[str, Any]] = []
+        self._calls, self._record = calls, record
         self._offset_s, self._watches_machine = clock_offset_s, watches_machine
         self._thread = threading.get_ident()
         task = f"/proc/self/task/{threading.get_native_id()}"
@@ -53,13 +57,14 @@ class Meter:
     def now_s(self) -> float:
         return time.time() + self._offset_s
 
-    def end(self, phase: str) -> None:
-        """Ends a phase, and begins the next."""
+    def end(self, phase: str, step: int = 0) -> None:
+        """Ends a phase, and begins the next. It is written at once, as the rank may be killed."""
         totals = self._totals()
         costs = {name: round(n - self._before.get(name, 0), 5) for name, n in totals.items()}
         seen = {"looks": self._looks, "tallies_s": self._tallies_s}
-        self.phases.append({"phase": phase, "end_s": self.now_s()} | costs | seen)
         self._before, self._looks, self._tallies_s = totals, Counter(), []
+        which = {"phase": phase, "step": step, "end_s": self.now_s()}
+        print(json.dumps(which | costs | seen), file=self._record, flush=True)
 
     def _time_sends_and_tallies(self) -> None:
         """The job's traffic is sent from C++, so whatever Python sends is the audit's."""
@@ -106,6 +111,8 @@ class Meter:
 def awaited(in_kernel: str, stack: list[tuple[str, str]]) -> str:
     if not any(part in in_kernel for part in _NOT_FILES):
         return "disk"
+    if stack[0][1] == "gradient" and "sleep" in in_kernel:
+        return "the model"
     if stack[0][1] == "sendall":
         return "sending"
     for file, what in _AWAITED.items():

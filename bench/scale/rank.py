@@ -2,73 +2,95 @@
 
 import argparse
 import contextlib
+import json
 import os
 import pickle
+import random
+import signal
 import sys
 import time
+from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import torch
 import torch._dynamo  # Each rank would otherwise import it, for its optimizer.
 import torch.distributed as dist
 from counts import count_calls
 from meter import Meter
+from story import Start, host_of, last_step
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip
 from replayaudit.standin.exchange import teams_of
 from replayaudit.torch import Audit, StoppedError, preflight
 
 RUN, WIDTH, ROWS = "ranks", 32, 16
+#: Begins a replayer's line with the time at which a pass began, and its length.
+REPLAYED = "replayed"
 
 
-def last_step(options: argparse.Namespace) -> int:
-    return int(options.faulty_step) + 2
-
-
-def host_of(options: argparse.Namespace, job: str, rank: int) -> str:
-    number, faulty = rank // options.per_host, options.ranks // 2 // options.per_host
-    return "spare" if job == "restart" and number == faulty else f"h{number}"
-
-
-def run(options: argparse.Namespace, job: str, rank: int) -> dict[str, Any]:
-    """Returns the costs of this rank's phases, and how the job ended."""
+def run(options: argparse.Namespace, start: Start, rank: int, record: TextIO) -> None:
+    """Writes a line for each phase as it ends, and one on how the job ended."""
     counts = count_calls(options.out)
-    meter = Meter(options.clock_offset_s, counts, watches_machine=rank % options.per_host == 0)
+    meter = Meter(options.clock_offset_s, counts, rank % options.per_host == 0, record)
     os.environ.update(
         MASTER_ADDR=options.master[0],
         LOCAL_RANK=str(rank % options.per_host),
-        REPLAYAUDIT_HOST=host_of(options, job, rank),
+        REPLAYAUDIT_HOST=host_of(options, start, rank),
         TORCH_GLOO_LAZY_INIT="1",  # or the job's own group would connect every pair
     )
     size, timeout = options.ranks, timedelta(seconds=options.timeout)
-    store = dist.PrefixStore(job, dist.TCPStore(*options.master, timeout=timeout))
+    store = dist.PrefixStore(start.name, dist.TCPStore(*options.master, timeout=timeout))
     dist.init_process_group("gloo", store=store, rank=rank, world_size=size, timeout=timeout)
     training, events = Training(options, rank), dict[str, float]()
     meter.end("launch")
-    outcome = training.plain(meter) if job == "plain" else training.audited(job, meter, events)
+
+    def strike(done: int) -> None:
+        if done + 1 == start.step:
+            events.clear()
+            if start.fault == "flip":
+                training.chip.armed = rank == start.host * options.per_host
+            elif rank // options.per_host == start.host:
+                time.sleep(options.step_s / 2 if start.fault == "step" else 0)
+                store.set("lost", "")
+                if start.audited:
+                    os.kill(options.agents[host_of(options, start, rank)], signal.SIGKILL)
+                os.kill(os.getpid(), signal.SIGKILL)
+
+    if start.audited:
+        outcome = training.audited(host_of(options, start, rank), meter, strike, events)
+    else:
+        outcome = training.plain(meter, strike, resumes=start.name == "plain restart")
     if training.chip.struck_s:
         events["flip"] = training.chip.struck_s + options.clock_offset_s
+    print(json.dumps({"outcome": outcome, "events": events}), file=record, flush=True)
     wait_for_all(store, "done", size)
-    return {"rank": rank, "phases": meter.phases, "outcome": outcome, "events": events}
 
 
 def replay(options: argparse.Namespace) -> None:
     """`replayaudit look-back` has made this process pose as the faulty rank."""
     dist.init_process_group("gloo")
     training = Training(options, dist.get_rank())
-    audit = training.audit("spare")
+    audit = training.audit("replayer")
+
+    def timed(batch: torch.Tensor, seconds: float) -> None:
+        print(REPLAYED, time.time(), seconds, flush=True)
+        training.gradient(batch, seconds)
+
     for done in audit.steps(1):
-        audit.gradient(training.gradient)(training.batch(done))
+        audit.gradient(timed)(*training.work(done))
 
 
-def name_of_step(phase_before: str, replayed: bool) -> str:
+def name_of_step(step_before: str, replayed: bool) -> str:
     """A sample's update is replayed in the next step."""
-    if phase_before == "start":
+    if step_before == "start":
         return "first step"
-    if phase_before in ("first step", "sampled step"):
+    if step_before == "first step":
+        return "second step"
+    if step_before == "sampled step":
         return "step after a sample"
     return "sampled step" if replayed else "step"
 
@@ -101,31 +123,37 @@ class Training:
         self._optimizer = torch.optim.AdamW(self._model.parameters(), 1e-3)
         self._wait_for_all()  # so that the job has opened its own sockets
 
-    def plain(self, meter: Meter) -> dict[str, Any]:
-        """Like the audit, it saves a file for each rank, and waits until all are synced."""
-        options = self._options
-        for done in range(last_step(options)):
-            if done and done % options.checkpoint_every == 0:
-                path = options.out / "plain" / f"{done}-{self._rank}"
-                with open(path, "wb") as file:
-                    torch.save([self._model.state_dict(), self._optimizer.state_dict()], file)
+    def plain(self, meter: Meter, strike: Callable[[int], None], resumes: bool) -> dict[str, Any]:
+        """Like the audit, it saves a file for each rank. It waits until all are synced."""
+        options, parts = self._options, (self._model, self._optimizer)
+        first = options.checkpoint_every if resumes else 0
+        if resumes:
+            saved = torch.load(options.out / "plain" / f"{first}-{self._rank}")
+            for part, state in zip(parts, saved, strict=True):
+                part.load_state_dict(state)
+            meter.end("start")
+        for done in range(first, last_step(options)):
+            if done > first and done % options.checkpoint_every == 0:
+                with open(options.out / "plain" / f"{done}-{self._rank}", "wb") as file:
+                    torch.save([part.state_dict() for part in parts], file)
                     file.flush()
                     os.fsync(file.fileno())
                 self._wait_for_all()
-                meter.end("checkpoint")
-            self.gradient(self.batch(done))
+                meter.end("checkpoint", done)
+            strike(done)
+            self.gradient(*self.work(done))
             self._update()
-            meter.end("step" if done > 1 else "early step")  # DDP finds its buckets in those.
-        torch.load(path)
-        self._wait_for_all()
-        meter.end("load")
-        return {"to_step": done + 1, "weights": self._weights()}
+            # DDP finds its buckets in the first two.
+            meter.end(("first step", "second step", "step")[min(done - first, 2)], done + 1)
+        return {"from_step": first, "to_step": done + 1, "weights": self._weights()}
 
-    def audited(self, job: str, meter: Meter, events: dict[str, float]) -> dict[str, Any]:
+    def audited(
+        self, host: str, meter: Meter, strike: Callable[[int], None], events: dict[str, float]
+    ) -> dict[str, Any]:
         """Notes in `events` when this rank first saw each kind, from the faulty step on."""
-        options, modes, first = self._options, set[str](), None
+        options, modes, first, name = self._options, set[str](), None, "start"
         audit = self.audit(
-            host_of(options, job, self._rank),
+            host,
             observer=lambda kind, _fields: events.setdefault(kind, meter.now_s()),
             inner_mode=lambda _step, during: contextlib.nullcontext(modes.add(during)),
         )
@@ -134,43 +162,46 @@ class Training:
             for done in audit.steps(last_step(options)):
                 if first is None:
                     first = done
-                    meter.end("start")
+                    meter.end("start", done)
                 elif done % options.checkpoint_every == 0:
-                    meter.end("checkpoint")
-                if job == "audited" and done + 1 == options.faulty_step:
-                    events.clear()
-                    self.chip.armed = self._rank == options.ranks // 2
-                gradient(self.batch(done))
+                    meter.end("checkpoint", done)
+                strike(done)
+                gradient(*self.work(done))
                 self._update()
-                meter.end(name_of_step(meter.phases[-1]["phase"], "replay" in modes))
+                meter.end(name := name_of_step(name, "replay" in modes), done + 1)
                 modes.clear()
         except StoppedError as stop:
-            meter.end("fault")  # with the inquest, the rescue checkpoint and the job's end
-            return {"named": stop.convicted, "steps_to_verdict": done + 1 - options.faulty_step}
-        meter.end("finish")
+            meter.end("fault", done + 1)  # with the inquest, the rescue checkpoint and the end
+            return {"from_step": first, "named": stop.convicted, "stopped_in_step": done + 1}
+        meter.end("finish", done + 1)
         return {"from_step": first, "to_step": audit.lineage.step, "weights": self._weights()}
 
     def audit(self, host: str, **more: Any) -> Audit:
-        options = self._options
+        """Ranks pose as accelerators, since a named processor puts all of its ranks in doubt."""
+        options, name = self._options, f"{host}/gpu{self._rank % self._options.per_host}"
         return Audit(
             self._model,
             self._optimizer,
             run=RUN,
+            chip=Chip(host=host, name=name, serial=name),
             folder=options.out / "run",
             spool=options.scratch / "spools" / host,
             service=options.service,
             checkpoint_every=options.checkpoint_every,
-            replay_share=1 / options.checkpoint_every,
+            replay_share=options.sample_share,
             replay_log=True,
             **more,
         )
 
-    def gradient(self, batch: torch.Tensor) -> None:
+    def gradient(self, batch: torch.Tensor, seconds: float) -> None:
+        time.sleep(seconds)  # in place of a large model
         self._model(batch).square().mean().backward()
 
-    def batch(self, step: int) -> torch.Tensor:
-        generator = torch.Generator().manual_seed(step * self._options.ranks + self._rank)
-        return torch.randn(ROWS, WIDTH, generator=generator)
+    def work(self, step: int) -> tuple[torch.Tensor, float]:
+        """A batch, and how long this rank takes over it. Both runs draw the same."""
+        options, seed = self._options, step * self._options.ranks + self._rank
+        batch = torch.randn(ROWS, WIDTH, generator=torch.Generator().manual_seed(seed))
+        return batch, options.step_s * (1 + options.lateness * random.Random(seed).expovariate(1))
 
     def _weights(self) -> str:
         return digest(*(each.detach().numpy() for each in self._model.parameters())).hex()

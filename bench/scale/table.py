@@ -26,12 +26,12 @@ Json = dict[str, Any]
 LEAST = {
     "step": (1, 1, 0),
     "step after a sample": (1, 1, 0),
+    "second step": (1, 1, 0),
     "first step": (2, 2, 0),  # It is sampled.
     "sampled step": (2, 2, 0),
     "checkpoint": (0, 2, 2),  # the ranks' files, and then their list
     "start": (0, 2, 2),  # to meet, and to write checkpoint 0 or read another
     "fault": (2, 4, 3),  # the step, its witnesses, their claims and the rescue checkpoint
-    "load": (0, 1, 1),
     "finish": (0, 1, 0),
 }
 
@@ -82,8 +82,9 @@ class Job:
         self._hosts = len(self.ranks) // self._per_host
         if any(each["outcome"] != self.ranks[0]["outcome"] for each in self.ranks):
             sys.exit("the ranks differ in how the job ended")
-        self._names = [each["phase"] for each in self.ranks[0]["phases"]]
-        ends_s = np.array([[each["end_s"] for each in rank["phases"]] for rank in self.ranks])
+        ended = min(len(rank["phases"]) for rank in self.ranks)  # by all, if a host was lost
+        self._names = [each["phase"] for each in self.ranks[0]["phases"][:ended]]
+        ends_s = np.array([[e["end_s"] for e in rank["phases"][:ended]] for rank in self.ranks])
         self._ends_s = ends_s.reshape(self._hosts, self._per_host, -1).max(1)
         began_s = median(e["phases"][0]["end_s"] - e["phases"][0]["wall_s"] for e in self.ranks)
         self._marks_s = np.array([began_s, *np.median(self._ends_s, 0)])
@@ -92,9 +93,10 @@ class Job:
         return median(each[name] for each in self.machines)
 
     def pass_s(self) -> float:
-        """The processor time of one step on a machine, if its ranks shared its cores perfectly."""
+        """The time of one step on a machine, if its ranks shared its cores perfectly."""
         steps = [p["cpu_s"] for rank in self.ranks for p in rank["phases"] if p["phase"] == "step"]
-        return median(steps) * max(1, len(self.ranks) / len(self.machines) / self.probed("cores"))
+        sharing = max(1, len(self.ranks) / len(self.machines) / self.probed("cores"))
+        return self.probed("step_s") + median(steps) * sharing
 
     def summary(self) -> Json:
         flip_s = max(each["events"].get("flip", 0) for each in self.ranks)
@@ -121,10 +123,13 @@ class Job:
             all_ = [i for i, each in enumerate(self._names) if each == name]
             index = sorted(all_, key=lambda i: lengths_s[i])[len(all_) // 2]
             row = {"phase": name, "each_s": [round(lengths_s[i], 3) for i in all_]}
+            row["each_step"] = [self.ranks[0]["phases"][i]["step"] for i in all_]
+            row["each_ended_at_s"] = [
+                round(self._marks_s[i + 1] - self._marks_s[0], 3) for i in all_
+            ]
             row["each_rounds"] = [
                 max(rank["phases"][i].get("rounds", 0) for rank in self.ranks) for i in all_
             ]
-            row["ended_at_s"] = round(self._marks_s[index + 1] - self._marks_s[0], 3)
             if name in LEAST:
                 units_s = pass_s, round_s, self.probed("write_s")
                 row["limit_s"] = round(np.dot(LEAST[name], units_s), 4)
@@ -184,7 +189,7 @@ def rows(record: str) -> Iterator[Json]:
         which = {"ranks": len(job.ranks), "machines": len(job.machines), "job": name}
         yield which | job.summary()
         yield from (which | row for row in job.phases(jobs["plain"].pass_s()))
-        if name == "audited":
+        if job.ranks[0]["outcome"].get("named"):
             yield from (which | each for each in looks_back)
 
 

@@ -15,18 +15,21 @@ def output_of(script, *arguments):
     return done.stdout
 
 
-def test_a_job_with_inner_ranks_names_its_chip_looks_back_and_restarts(tmp_path):
-    output_of("ranks.py", "--ranks=12", "--per-host=3", "--checkpoint-every=5", f"--out={tmp_path}")
+def test_a_job_with_inner_ranks_loses_hosts_names_its_chip_looks_back_and_restarts(tmp_path):
+    output_of("ranks.py", "--ranks=12", "--per-host=3", "--checkpoint-every=6", f"--out={tmp_path}")
     rows = list(map(json.loads, output_of("table.py", tmp_path / "record").splitlines()))
-    plain, audited, look_back, restart = (row for row in rows if "phase" not in row)
-    assert (audited["named"], audited["steps_to_verdict"]) == (["h2/cpu0"], 0)
-    assert look_back["steps"] >= restart["from_step"]
+    jobs = {row["job"]: row for row in rows if "phase" not in row}
+    flipped, restart = jobs["restart to a flip"], jobs["last restart"]
+    assert (flipped["named"], flipped["stopped_in_step"]) == (["h2/gpu0"], 15)
+    assert jobs["look back"]["passes"] >= restart["from_step"]
     # A fault in a sampled step withdraws the checkpoints since the sample before it.
-    assert restart["from_step"] in (5, 10, 12)
-    assert (restart["to_step"], restart["weights"]) == (15, plain["weights"])
+    assert restart["from_step"] in (6, 12, 14)
+    assert (restart["to_step"], restart["weights"]) == (17, jobs["plain"]["weights"])
 
+    of_flip = (row for row in rows if row["job"] == "restart to a flip" and "phase" in row)
+    assert {row["phase"] for row in of_flip} >= {"start", "first step", "fault"}
     phases = {row["phase"]: row for row in rows if row["job"] == "audited" and "phase" in row}
-    assert phases.keys() >= {"start", "first step", "step", "checkpoint", "fault"}
+    assert phases.keys() >= {"start", "first step", "step", "checkpoint"}
     assert phases["step"]["tallies_s"]["count"] >= 12 * len(phases["step"]["each_s"])
     assert phases["step"]["first_90_percent"]["seconds"]["computing"] > 0
     counts = phases["step"]["counts"]
