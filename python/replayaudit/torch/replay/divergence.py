@@ -46,7 +46,13 @@ class Divergence:
         self._used.update(names)
 
     def is_found(self) -> bool:
-        """Whether any rank's state is not finite. It reads it all.
+        """Whether any rank's state is not finite."""
+        if is_found := bool(self._world.tally.take(diverged=self.is_here())["diverged"]):
+            self.announce()
+        return is_found
+
+    def is_here(self) -> bool:
+        """Whether this rank's state is not finite. It reads it all, and asks no other rank.
 
         Weights that alone have had no gradient are left out, as they may never have been given
         values. So is what a sound job may have: a mask's -inf, and a moment that overflowed.
@@ -60,12 +66,12 @@ class Divergence:
                     most = part.amax().float()
                     found = ~(most < math.inf) if is_weight else most.isnan()
                     signs.setdefault(part.device, []).append(found)
-            mine = any(torch.stack(each).any() for each in signs.values())
-        is_found = bool(self._world.tally.take(diverged=mine)["diverged"])
-        if is_found and not self._was_found and self._world.rank == 0:
+            return any(torch.stack(each).any() for each in signs.values())
+
+    def announce(self) -> None:
+        if not self._was_found and self._world.rank == 0:
             log.warning(NOT_FINITE, self._world.step)
-        self._was_found |= is_found
-        return is_found
+        self._was_found = True
 
     def put_on_trial(self, kept: list[Evidence]) -> None:
         """Turns the calls that an update's sample has `kept` into ones that can show an error."""
@@ -77,7 +83,7 @@ class Divergence:
             with self._runner.watching(step, "update", None):
                 for each in stood_in:
                     outputs = each.call.copy(only_written=True).replay()[1]
-                    each.outputs = list(map(fingerprint, outputs))
+                    each.outputs, each.work = list(map(fingerprint, outputs)), 0
             tracing = self._runner.watching(step, "update", None, lambda call: trace.run(call)[0])
             with tracing, contextlib.suppress(RuntimeError):  # The device may lack a kernel.
                 usual_updates(inputs)

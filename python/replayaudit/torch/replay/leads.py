@@ -54,19 +54,21 @@ class Leads:
         #: The operators of the script's own that give other results for the same inputs.
         self._impure: set[str] = set()
 
+    def note_sample(self, gradient: Gradient, first: Run, other: Run) -> bool:
+        """Call it for each sample. `follow` finds nothing unless this is true on some rank."""
+        self._samples += 1
+        if self._samples % EXCUSED_SAMPLES == 0:
+            self._differed.clear()
+        return not gradient.sampled or bool(self._differing(first, other))
+
     def follow(
         self, gradient: Gradient, first: Run, other: Run, repairs: dict[int, bytes]
     ) -> Lead | None:
         """`other` is a sample of `first`, and no more is wrong. All ranks get a lead, or none."""
         world, runner, calls = self._world, self._runner, CallInquest(self._witness, "")
-        self._samples += 1
-        if self._samples % EXCUSED_SAMPLES == 0:
-            self._differed.clear()
         if not gradient.sampled:  # An outlier has it sampled, which was not known as it ran.
             first = runner.retry(gradient, repairs)
-        differing = first.about_me.left_otherwise(other.about_me)
-        differing -= {name for name in differing if self._differed[name] >= _CHANCES}
-        if not calls.anyone(differing):
+        if not calls.anyone(differing := self._differing(first, other)):
             return None
         traces = (
             Trace(repairs=repairs, origins=Origins()),
@@ -88,6 +90,10 @@ class Leads:
             self._differed.update(world.side_channel.union(differing))
             self._differed.update(world.side_channel.union(differing & lasting))
         return lead
+
+    def _differing(self, first: Run, other: Run) -> set[str]:
+        names = first.about_me.left_otherwise(other.about_me)
+        return {name for name in names if self._differed[name] < _CHANCES}
 
     def _is_the_scripts(self, calls: CallInquest, evidence: Evidence | None, shift: int) -> bool:
         """Whether the calls that differ would do so on healthy chips too."""
