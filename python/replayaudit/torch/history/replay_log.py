@@ -237,7 +237,7 @@ class ReplayLog:
         self._tell()
 
     def begin_update(self, gradient: Gradient) -> LoggedUpdate:
-        """Call it once the gradients are held. With a late tally that is before `end`."""
+        """Call it once the gradients are held."""
         if not (writer := self._writer):
             return LoggedUpdate()
         # The first step's weights were lent only just now, and all their copies might not fit.
