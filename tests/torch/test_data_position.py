@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.record.notes import settle
 from replayaudit.torch import SetupError
 from replayaudit.torch.restart.data_position import DataPosition
 
@@ -19,9 +20,10 @@ def test_another_batch_is_refused_under_either_name(tmp_path, recorded, resumed)
     world.side_channel, world.roster = alone, SimpleNamespace(chips=[Chip()])
     alone.path = tmp_path
     settings = SimpleNamespace(check_data=True, verify="", report_only=False)
-    position = DataPosition(world, settings, resumed)
-    position.record(right := SimpleNamespace(step=6, fingerprints=[1]), recorded)
-    position.check(right)
+    right = SimpleNamespace(step=6, fingerprints=[1])
+    DataPosition(world, settings, "").record(right, recorded)
+    settle()
+    (position := DataPosition(world, settings, resumed)).check(right)
     with pytest.raises(SetupError, match="wrong position"):
         position.check(SimpleNamespace(step=6, fingerprints=[2]))
 
@@ -35,9 +37,10 @@ def test_other_batches_are_refused_unless_they_are_of_one_host(tmp_path, files):
             (notes / str(rank)).write_text(text)
         job = SimpleNamespace(all_reduce=lambda _, merge: merge([batches]), rank=0, size=3)
         job.path, job.chips = tmp_path, [Chip(host=each) for each in "abb"]
-        world = SimpleNamespace(step=6, folder=job, group=job, side_channel=job, roster=job)
+        world = SimpleNamespace(rank=0, step=6, folder=job, group=job, side_channel=job, roster=job)
         settings = SimpleNamespace(check_data=True, verify="", report_only=False)
         DataPosition(world, settings, NAMES[0]).check(SimpleNamespace(step=6, fingerprints=[]))
+        settle()
 
     check(b"1 2 3")
     check(b"1 7 7")

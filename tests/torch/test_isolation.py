@@ -5,7 +5,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from replayaudit.evidence_pb2 import Lineage
-from replayaudit.record import checkpoint
+from replayaudit.record import checkpoint, notes
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.upkeep import Upkeep
 from replayaudit.torch.checkpoint import foreign
@@ -29,4 +29,5 @@ def test_a_proof_from_step_0_sees_only_what_is_older_than_the_run(tmp_path, monk
 
 def test_a_run_notes_a_pattern_for_its_hosts_spools(tmp_path):
     for_verifiers.note_spool(tmp_path, Path("/scratch[1]/node7/spool"), "node7")
+    notes.settle()
     assert (tmp_path / "scripts-spool").read_text() == r"/scratch\[1]/*/spool"

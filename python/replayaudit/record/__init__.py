@@ -4,4 +4,5 @@
 2. folder/: the run's shared folder, including which old checkpoints to delete.
 3. checkpoint.py: the manifest of every checkpoint, and the files of an exact job's.
 4. files.py and formats.py: atomic writes, and the version numbers of these formats.
+5. notes.py: the thread that writes small files, so that no step waits for them.
 """

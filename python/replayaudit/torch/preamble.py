@@ -26,6 +26,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
+from replayaudit.record import notes
 from replayaudit.record.files import read_if_there, write_file
 from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
@@ -69,8 +70,8 @@ def noting_counts(world: World, state: State) -> Iterator[None]:
     before = look()
     yield
     if names := [name for name, now in look().items() if before.get(name) != now]:
-        with contextlib.suppress(OSError):  # A restart then leaves them as the script has them.
-            write_file(world.folder.path / _COUNTS, json.dumps(names).encode())
+        loss = "a restart will leave counters in buffers as the script has them"
+        notes.put_file(world.folder.path / _COUNTS, json.dumps(names).encode(), loss)
 
 
 def restart_at_start_of(world: World, proof: Proof) -> StepLog | None:

@@ -200,8 +200,7 @@ class Attempts:
 
     def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
         """Without this record, a failed sample only withdraws more checkpoints."""
-        with contextlib.suppress(OSError):
-            write_checked(self._launches / f"{first_attempt}.sample", sample.SerializeToString())
+        write_checked(self._launches / f"{first_attempt}.sample", sample.SerializeToString())
 
     def launches(self, last_attempt: int, passed: Point) -> list[Launch]:
         """The launches up to an attempt, oldest first. `passed` counts even without its record.

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import json
 import logging
+import sys
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
@@ -97,7 +98,11 @@ class Cases(Attempts):
 
     def suspects_at(self, step: int) -> set[str]:
         """The lone suspects, and the hosts of which any other suspicion still counts."""
-        return self.suspects() | {host for host, last in self._suspected().items() if step <= last}
+        return {host for host, last in self.suspected_until().items() if step <= last}
+
+    def suspected_until(self) -> dict[str, int]:
+        """By host, the last step for which its suspicion counts."""
+        return self._suspected() | dict.fromkeys(self.suspects(), sys.maxsize)
 
     def note_suspects_until(self, steps: Mapping[str, int]) -> None:
         """Takes, for each host, the last step for which its suspicion counts."""

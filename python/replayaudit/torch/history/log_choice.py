@@ -10,7 +10,8 @@ import json
 from pathlib import Path
 from typing import NamedTuple
 
-from replayaudit.record.files import make_folder, read_file, write_file
+from replayaudit.record import notes
+from replayaudit.record.files import read_file
 from replayaudit.torch.history.log_files import STRETCH_STEPS
 from replayaudit.torch.history.log_writer import KEPT_STEPS
 
@@ -140,19 +141,17 @@ def as_read(read_bytes: float, shared_bytes: float) -> float:
     return read_bytes - (1 - _SHARED_PASS) * shared_bytes
 
 
-def recall(run_folder: Path, shape: str) -> str | None:
-    """The objection that was found, or "". None if the run has not chosen for this shape."""
+def recall(run_folder: Path) -> dict[str, str]:
+    """By the shape that the run has chosen for, if any: the objection that was found, or ""."""
     with contextlib.suppress(OSError, ValueError, LookupError, TypeError):
         chosen = json.loads(read_file(_path(run_folder)))
-        if chosen["shape"] == shape:
-            return str(chosen["objection"])
-    return None
+        return {chosen["shape"]: str(chosen["objection"])}
+    return {}
 
 
 def remember(run_folder: Path, shape: str, objection: str) -> None:
-    with contextlib.suppress(OSError):  # The next start then chooses again.
-        make_folder((path := _path(run_folder)).parent)
-        write_file(path, json.dumps({"shape": shape, "objection": objection}).encode())
+    chosen = json.dumps({"shape": shape, "objection": objection}).encode()
+    notes.put_file(_path(run_folder), chosen, "the next start will choose again whether to log")
 
 
 def _path(run_folder: Path) -> Path:

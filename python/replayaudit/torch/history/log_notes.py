@@ -1,14 +1,15 @@
 """Tells the operator, the service and replayers how the replay log stands."""
 
-import contextlib
 import logging
-import threading
+from functools import partial
 from pathlib import Path
 
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import LogState
+from replayaudit.group.roster import Roster
 from replayaudit.group.world import World
+from replayaudit.record import notes
 from replayaudit.record.files import make_folder, write_file
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch.history import scores
@@ -32,8 +33,6 @@ class LogNotes:
         #: The reason that was last printed, and the attempt and words that were last noted.
         self._said: str | None = None
         self._noted: tuple[int, str | None] = world.lineage.attempt - 1, None
-        #: The last attempt whose note was tried, and what writes one again.
-        self._tried, self._thread = self._noted[0], threading.Thread()
         self._scored_step = 0
 
     def off(self, reason: str) -> None:
@@ -59,43 +58,26 @@ class LogNotes:
             log.warning(_SCORED, step, scores.WAY_ON)
         self._scored_step = self._scored_step or max(step, 1)
 
-    def settle(self) -> None:
-        """Waits for a note that is on its way. The next is then written before its call returns."""
-        self._tried = -1
-        if self._thread.is_alive():
-            self._thread.join()
-
     def _note(self, note: LoggedAttempt) -> None:
-        """Nobody can look back at an attempt without its note, so a failed one is tried again.
-
-        Training waits only for an attempt's first try, since storage may take long to fail.
-        """
         world, lineage = self._world, self._world.lineage
         world.spool.log_state = note.state
         now = lineage.attempt, note.state.reason + note.state.size
         if world.rank or now == self._noted:
             return
-        if is_first := self._tried != lineage.attempt:
-            self.settle()
-        elif self._thread.is_alive():
-            return
-        self._tried = lineage.attempt
         # Repairs may have begun several attempts since.
         attempts = [each.attempt for each in lineage.ancestors if each.attempt > self._noted[0]]
-        note.chips.extend(world.roster.chips)
-        work = note, [*attempts, lineage.attempt], now
-        if is_first:
-            self._write(*work)
-        else:
-            self._thread = threading.Thread(None, self._write, "replayaudit log", work, daemon=True)
-            self._thread.start()
+        self._noted = now
+        for attempt in dict.fromkeys([*attempts, lineage.attempt]):
+            write = partial(
+                _write, path := note_path(world.folder.path, attempt), note, world.roster
+            )
+            notes.put(path, write, f"nobody can look back at attempt {attempt}")
 
-    def _write(self, note: LoggedAttempt, attempts: list[int], now: tuple[int, str]) -> None:
-        with contextlib.suppress(OSError):
-            for attempt in attempts:
-                make_folder((path := note_path(self._world.folder.path, attempt)).parent)
-                write_file(path, json_format.MessageToJson(note).encode())
-            self._noted = now
+
+def _write(path: Path, note: LoggedAttempt, roster: Roster) -> None:
+    (whole := LoggedAttempt(chips=roster.chips)).MergeFrom(note)
+    make_folder(path.parent)
+    write_file(path, json_format.MessageToJson(whole).encode())
 
 
 def note_path(run_folder: Path, attempt: int) -> Path:

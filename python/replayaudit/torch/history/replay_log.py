@@ -135,7 +135,8 @@ class ReplayLog:
         self._why_off = ""
         #: Whether the next gradient is the launch's first, and will be recorded.
         self._is_on_trial = False
-        #: What the run has chosen, as `log_choice.recall` gives it.
+        self._chosen = {} if world.rank else log_choice.recall(world.folder.path)
+        #: What the run has chosen for this job's shape. None if it has not.
         self._objection: str | None = None
         #: How many ranks have had gaps.
         self._ranks_with_gaps = 0
@@ -274,8 +275,6 @@ class ReplayLog:
             neighbours.close()
         if writer := self._writer or self._discarded:
             writer.close()
-        if self._notes:
-            self._notes.settle()
         self._tell()
         self._writer = self._step = self._notes = None
         self._between_steps.stop()
@@ -368,7 +367,7 @@ class ReplayLog:
         first: list[Any] = []
         if world.rank == 0:
             is_open = settings.replay_log is None and not unfit
-            chosen = log_choice.recall(world.folder.path, self._shape()) if is_open else ""
+            chosen = self._chosen.get(self._shape()) if is_open else ""
             first = [os.urandom(8).hex(), chosen]
         unfit, _, (self._drawn, self._objection) = self._gather(unfit, [], first)
         self._why_off = unfit or self._objection or ""

@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from torch.distributed.fsdp import FSDPModule
 
 from replayaudit.group.side_channel import SideChannel
+from replayaudit.record import notes
 from replayaudit.record.files import files_in, make_folder, read_checked, write_checked
 from replayaudit.torch.internals import buffers_of, children_of, non_persistent, parameters_of
 
@@ -68,8 +69,13 @@ class Description:
         return cls(**json.loads(channel.all_reduce(json.dumps(vars(mine)).encode(), _merged)))
 
     def write(self, folder: Path, attempt: int) -> None:
-        make_folder(folder / _FOLDER, parents=True)
-        write_checked(folder / _FOLDER / str(attempt), json.dumps(vars(self)).encode())
+        path = folder / _FOLDER / str(attempt)
+
+        def write() -> None:
+            make_folder(path.parent, parents=True)
+            write_checked(path, json.dumps(vars(self)).encode())
+
+        notes.put(path, write, "`deliver` will lack the model's names and settings")
 
     @classmethod
     def read(cls, folder: Path, attempt: int) -> Self:

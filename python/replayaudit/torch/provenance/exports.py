@@ -93,8 +93,7 @@ class Exports:
         self._open_step, self._open = step, grade
         if self._description and self._world:  # Only now has the job got its attempt.
             description, self._description = self._description, None
-            with _logging_failure(self._world.folder.path):
-                description.write(self._world.folder.path, self._world.lineage.attempt)
+            description.write(self._world.folder.path, self._world.lineage.attempt)
 
     def doubt_update(self) -> None:
         """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""

@@ -8,7 +8,8 @@ import re
 from collections.abc import Iterable
 from pathlib import Path
 
-from replayaudit.record.files import copy_file, files_in, is_file, make_folder, write_file
+from replayaudit.record import notes
+from replayaudit.record.files import copy_file, files_in, is_file, make_folder
 from replayaudit.record.folder import RunFolder
 
 #: Copies of the files that the output folder held at first, and that the run may write again.
@@ -29,5 +30,5 @@ def keep_inputs(folder: RunFolder, output: Path, patterns: Iterable[str]) -> Non
 
 def note_spool(folder: Path, spool: Path, host: str) -> None:
     parts = (re.sub(r"[*?\[\\]", r"\\\g<0>", each) for each in str(spool.absolute()).split(host))
-    with contextlib.suppress(OSError):
-        write_file(folder / _SPOOL, bytes(Path("*".join(parts))))
+    pattern = bytes(Path("*".join(parts)))
+    notes.put_file(folder / _SPOOL, pattern, "a verifier will have to be told the spool's place")

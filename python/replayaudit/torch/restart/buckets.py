@@ -14,14 +14,17 @@ loaded lie in no bucket. Either way of running a first pass moves them there.
 import contextlib
 import itertools
 import json
+from typing import NamedTuple
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.group.world import World
-from replayaudit.record.files import is_file, read_file, write_file
+from replayaudit.record import notes
+from replayaudit.record.files import ABSENT, read_file
 from replayaudit.torch import internals
-from replayaudit.torch.preflight import STATIC_GRAPH, SetupError, refusing_io_errors
+from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
+from replayaudit.torch.preflight import STATIC_GRAPH, SetupError
 from replayaudit.torch.state.training import State
 
 _NAME = "ddp-buckets.json"
@@ -52,32 +55,39 @@ def record(world: World, state: State, reruns_repeat: bool) -> None:
     if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
         return
     if any(orders := list(map(_order_of, wrappers))) and world.rank == 0:
-        with contextlib.suppress(OSError):
-            write_file(world.folder.path / _NAME, json.dumps(orders).encode())
+        loss = "a restart from a checkpoint that lacks DDP's buckets may round differently"
+        notes.put_file(world.folder.path / _NAME, json.dumps(orders).encode(), loss)
 
 
-def are_recorded(world: World) -> bool:
-    """All ranks call it."""
-    found = False
-    with refusing_io_errors(world):
-        found = is_file(world.folder.path / _NAME)
-    return found
+class Known(NamedTuple):
+    """What rank 0 knew of the buckets at the job's start."""
+
+    #: The text that `record` wrote, if any.
+    record: str | None
+    #: `State.buckets`, as loaded.
+    saved: list[list[int] | None]
+
+    @classmethod
+    def of(cls, world: World, state: State) -> "Known":
+        """All ranks call it."""
+
+        def look() -> Known:
+            with contextlib.suppress(*ABSENT):
+                return cls(read_file(world.folder.path / _NAME).decode("latin-1"), state.buckets)
+            return cls(None, state.buckets)
+
+        return cls(*as_rank_0_sees(world, look))
 
 
-def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bool) -> bool:
+def restore(known: Known, state: State, only_if_recorded: bool, heeds_record: bool) -> bool:
     """Call it on all ranks, before the first step after a restart.
 
     Returns whether that is sure to be enough, so that the step need not run twice.
     """
-    orders: list[list[int]] = []
-    with refusing_io_errors(world), contextlib.suppress(FileNotFoundError):
-        if world.rank == 0 and heeds_record:
-            orders = json.loads(read_file(world.folder.path / _NAME))
-    pairs = itertools.zip_longest(state.buckets, orders, fillvalue=list[int]())
+    orders: list[list[int]] = json.loads(known.record or "[]") if heeds_record else []
+    pairs = itertools.zip_longest(known.saved, orders, fillvalue=list[int]())
     orders = [[] if saved is None else saved or recorded for saved, recorded in pairs]
-    text = json.dumps(orders).encode() if world.rank == 0 and any(orders) else b""
-    orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
-    if only_if_recorded and not orders:
+    if only_if_recorded and not any(orders):
         return False
     wrappers, restored = state.ddps, 0
     orders += [[]] * len(wrappers)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from replayaudit.group.patterns import ask_rank_0
 from replayaudit.group.world import World
+from replayaudit.record import notes
 from replayaudit.record.files import make_folder, write_file
 from replayaudit.torch.history import packs
 from replayaudit.torch.history.proof_folder import original_of
@@ -38,6 +39,15 @@ class DataPosition:
         self._noted = set[str]()
         #: On rank 0: why the first batch is wrong, though no note may show it.
         self.skips = ""
+        #: And the batches that followed the checkpoint, or else the run's first ones.
+        self._expected, self._first = dict[int, int](), dict[int, int]()
+        self._unreadable = ""
+        if self._first_step > 1 and world.rank == 0 and settings.check_data and not settings.verify:
+            try:
+                self._expected = self._read(self._resumed)
+                self._first = {} if self._expected else self._read("start")
+            except OSError as error:
+                self._unreadable = f"cannot check the position in the data: {error}"
 
     def check(self, gradient: Gradient) -> None:
         """Raises SetupError if the first batch after a restart is wrong."""
@@ -65,13 +75,9 @@ class DataPosition:
     def _compare(self, gradient: Gradient, batches: list[int]) -> str:
         """On rank 0: why the job must not go on, or "". If it may, its batches are noted."""
         world, stops = self._world, not self._settings.report_only
-        try:
-            expected = self._read(self._resumed)
-            first = {} if expected else self._read("start")
-        except OSError as error:
-            if stops:
-                return f"cannot check the position in the data: {error}"
-            expected, first = {}, {}
+        expected, first = self._expected, self._first
+        if stops and self._unreadable:
+            return self._unreadable
         if stops and self.skips and expected != dict(enumerate(batches)):
             return self.skips
         ranks = [rank for rank, each in expected.items() if each != batches[rank]]
@@ -97,13 +103,15 @@ class DataPosition:
         return ""
 
     def _write(self, names: set[str], batches: list[int]) -> str:
-        """A failure is no problem: a restart then has less to check."""
+        def write(name: str) -> None:
+            lines = self._lines(name, 0) | {len(batches): batches}
+            text = "\n".join(" ".join(map(str, [n, *each])) for n, each in lines.items())
+            make_folder((path := self._path(name, 0)).parent, parents=True)
+            write_file(path, text.encode(), sync=False)
+
         for name in names:
-            with contextlib.suppress(OSError):
-                lines = self._lines(name, 0) | {len(batches): batches}
-                text = "\n".join(" ".join(map(str, [n, *each])) for n, each in lines.items())
-                make_folder((path := self._path(name, 0)).parent, parents=True)
-                write_file(path, text.encode(), sync=False)
+            loss = f"a restart will not know the batches that followed {name}"
+            notes.put(self._path(name, 0), partial(write, name), loss)
         return ""
 
     def _read(self, name: str) -> dict[int, int]:

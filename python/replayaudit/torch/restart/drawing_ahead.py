@@ -5,8 +5,8 @@ restart draws again before its loop, and would skip the batch. So such a job is 
 turns, or before it has any such checkpoint.
 """
 
-import contextlib
 from collections.abc import Iterable
+from functools import partial
 from numbers import Integral
 from pathlib import Path
 from typing import Any
@@ -16,12 +16,14 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
 from replayaudit.group.world import World
-from replayaudit.record.files import delete_file, is_there, read_if_there, write_file
+from replayaudit.record import notes
+from replayaudit.record.files import delete_file, is_there, read_if_there
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.state.objects import whole_fingerprint
 from replayaudit.torch.state.training import State, leaves_of
 
 _NOTE = "drawn-ahead"
+_LOSS = "a restart will not know whether the script draws its batches ahead"
 _SKIPS = (
     "extra[{!r}] moves before the script asks for a step, as in `zip(loader, steps)`, so this "
     "restart would skip a batch. Draw each batch in the loop's body. To go on without that batch, "
@@ -78,11 +80,12 @@ class DrawingAhead:
         """Returns why the job must not go on, if a count has moved ahead in every turn so far."""
         before, now = self._counts, self._counts_now(self._holders)
         self._counts = {name: each for name, each in now.items() if before.get(name, each) != each}
-        with contextlib.suppress(OSError):  # A restart then has less to check.
-            if moved := self._moved():
-                write_file(self._note, min(moved).encode())
-            elif self._begins_the_run and not self._has_noted:
-                delete_file(self._note)
+        if moved := self._moved():
+            notes.put_file(self._note, min(moved).encode(), _LOSS)
+        elif self._begins_the_run and not self._has_noted:
+            notes.put(self._note, partial(delete_file, self._note), _LOSS)
+        if self._counts:  # A launcher kills this rank once another has heard of the refusal.
+            notes.settle(notes.END_WAIT_S)
         self._watched, self._has_noted = {}, True
         return _DRAWS_AHEAD.format(min(self._counts)) if self._counts else ""
 

@@ -25,6 +25,7 @@ import torch
 
 from replayaudit.digest import digest
 from replayaudit.group.world import World
+from replayaudit.record import notes
 from replayaudit.record.files import ABSENT, make_folder, write_file
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.history import packs
@@ -133,8 +134,9 @@ class Generators:
             more[_FOR_WORKERS] = _draws_for_workers(
                 at_save, self._state.rng_state()["torch"]["cpu"]
             )
-        with contextlib.suppress(OSError):  # A restart says that it is missing.
-            _write(self._world, _record(self._world, name), self._state.rng_state() | more)
+        path = _record(self._world, name)
+        packed = _packed(self._world, self._state.rng_state() | more)
+        notes.put_file(path, packed, f"a restart from {name} will lack the random state")
 
 
 def _record(world: World, name: str) -> Path:
@@ -147,10 +149,11 @@ def leave_proved(
     """Adds a verifier's states to the copy that it is about to certify. All ranks call it."""
     with refusing_io_errors(world):
         make_folder(folder := ownership.sidecar_folder(copy) / _PROVED)
-        _write(world, folder / f"{world.rank}.rng", states)
+        write_file(folder / f"{world.rank}.rng", _packed(world, states))
         if at_next_step:
             seeds = _draws_for_workers(states["torch"]["cpu"], at_next_step["torch"]["cpu"])
-            _write(world, folder / f"{world.rank}.next", {**at_next_step, _FOR_WORKERS: seeds})
+            later = {**at_next_step, _FOR_WORKERS: seeds}
+            write_file(folder / f"{world.rank}.next", _packed(world, later))
 
 
 def _draws_for_workers(earlier: torch.Tensor, later: torch.Tensor) -> int:
@@ -242,15 +245,16 @@ def _only_counts(state: Any) -> bool:
     return isinstance(state, torch.Tensor) and state.shape != torch.Generator().get_state().shape
 
 
-def _write(world: World, path: Path, states: Mapping[str, Any]) -> None:
+def _packed(world: World, states: Mapping[str, Any]) -> bytes:
     with unwatched():
         torch.save(dict(states), file := io.BytesIO())
-    write_file(path, digest(str(world.group.size), file.getvalue()), file.getvalue())
+    return digest(str(world.group.size), file.getvalue()) + file.getvalue()
 
 
 def _read(world: World, path: Path) -> dict[str, Any]:
     """{} unless every rank has its own. All ranks call it."""
     raw = b""
+    notes.settle()  # This process may have saved it, in an earlier phase.
     with refusing_io_errors(world), contextlib.suppress(*ABSENT):
         raw = packs.read(path)
     body = raw[_DIGEST_BYTES:]

@@ -9,6 +9,7 @@ import json
 import logging
 import math
 import statistics
+import sys
 from collections import deque
 from typing import Any
 
@@ -17,6 +18,7 @@ import torch
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Budget
 from replayaudit.group.world import World
+from replayaudit.record import notes
 from replayaudit.torch import clocks
 from replayaudit.torch.screen import budget
 from replayaudit.torch.screen.budget import Costs, Plan, Reach
@@ -70,6 +72,10 @@ class Spending:
         self._unread = deque[clocks.Stopwatch](maxlen=_KEPT)
         self._was_sampled = False
         self._reaches: list[Reach] = []
+        #: Rank 0 looks now, and beside training after each review.
+        self._wary_until_step = -1
+        if world.rank == 0:
+            self._look_for_suspects()
 
     @property
     def needs_ends(self) -> bool:
@@ -136,7 +142,9 @@ class Spending:
         reach, self._reaches = Reach.mean(self._reaches), []
         level, limit, least = self._level, settings.budget or 0, settings.min_check_share
         keeps_all = settings.budget is None or level.everything or not level.checksums
-        keeps_all = keeps_all or self._folder_has_suspect(step)
+        keeps_all |= step <= self._wary_until_step
+        if world.rank == 0:
+            notes.put(self, self._look_for_suspects, "the budget may miss a suspect")
         floor = reach.floor() if least is None else math.ceil(round(100 * least, 6))
         mine = {
             "sum": [bool(own), *(own or Costs())],
@@ -156,15 +164,16 @@ class Spending:
         self._reviewed = budget.plan_for(costs, limit, floor) if is_free else Plan()
         self._tell(step, costs, timed, reach, limit)
 
-    def _folder_has_suspect(self, step: int) -> bool:
-        """Rank 0 looks for one from before this start. What cannot be read may list one."""
+    def _look_for_suspects(self) -> None:
+        """Finds those from before this start. What cannot be read may list one."""
         world = self._world
         try:
-            hosts = world.folder.suspects_at(step) | world.lone_suspects if not world.rank else ()
+            until = world.folder.suspected_until() | dict.fromkeys(world.lone_suspects, sys.maxsize)
+            chips = world.roster.chips if until else ()
+            self._wary_until_step = max((until.get(each.host, -1) for each in chips), default=-1)
         except (OSError, ValueError) as error:
             log.warning("replayaudit: no check is shed, as the suspects are unknown: %s", error)
-            return True
-        return bool(hosts) and any(chip.host in hosts for chip in world.roster.chips)
+            self._wary_until_step = sys.maxsize
 
     def _tell(self, step: int, costs: Costs, timed: Costs, reach: Reach, limit: float) -> None:
         """Puts the plan in the lineage, for the service and for a restart."""
