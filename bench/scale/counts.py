@@ -42,7 +42,9 @@ def count_calls(shared: Path) -> Callable[[], dict[str, int]]:
     def holds_up_training(*_: object) -> bool:
         return threading.current_thread() is threading.main_thread()
 
-    count("rounds", SideChannel, "all_reduce", holds_up_training)
+    # Several reductions may share a round. In earlier releases each had its own.
+    a_round = "take_round" if hasattr(SideChannel, "take_round") else "all_reduce"
+    count("rounds", SideChannel, a_round, holds_up_training)
     count("fetches", SideChannel, "fetch", holds_up_training)
     count("tallies", Tally, "take", holds_up_training)
     for method in "set", "get", "wait", "add", "check", "multi_set", "multi_get":

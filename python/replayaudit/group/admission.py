@@ -18,7 +18,7 @@ from typing import Any
 from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record import marks
+from replayaudit.record import marks, questions
 from replayaudit.record.files import same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
@@ -192,19 +192,27 @@ def _own_service(settings: Settings) -> str:
     return str(folder) if embedded.spools_of(folder) in settings.spool.parents else ""
 
 
+def ask_early(service: str) -> None:
+    """Begins the questions that `refusal_to_start` will have for a shared service."""
+    questions.begin(_machines(service), COMMAND_TIMEOUT_S)
+    marks.ask_early("", service, NODES_TIMEOUT)
+
+
+def _machines(service: str) -> list[str]:
+    return [find_command(), "machines", "--json", "--timeout", NODES_TIMEOUT, "--service", service]
+
+
 def _ask(service: str) -> dict[str, Any]:
     """The answer of `replayaudit machines`, which is empty if the service gave none."""
-    command = [find_command(), "machines", "--json", "--timeout", NODES_TIMEOUT]
     with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
-        done = subprocess.run(
-            [*command, "--service", service], capture_output=True, timeout=COMMAND_TIMEOUT_S
-        )
-        return dict(json.loads(done.stdout))
+        return dict(json.loads(questions.ask(_machines(service), COMMAND_TIMEOUT_S).stdout))
     return {}
 
 
 def _in_job(world: World, serials: Collection[str]) -> list[str]:
     """A CPU's serial ends in a rank, which can change. So it is in any job on its host's CPUs."""
+    if not serials:  # Every rank would index the whole roster.
+        return []
     ranks = world.roster.rank_of
     hosts = {_cpus_host(serial) for serial in serials} - {""}
     on_cpus = (chip.host for chip in world.roster.chips if _cpus_host(chip.serial) == chip.host)

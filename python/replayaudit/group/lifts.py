@@ -20,10 +20,18 @@ _ID_DIGITS = 16
 
 def hear(world: World) -> None:
     """All ranks call it between two steps."""
+    note(world, world.side_channel.all_reduce(news(world).encode()).decode())
+
+
+def news(world: World) -> str:
+    """This rank's part of what `note` takes. The parts go end to end."""
     looks = world.roster.reporters.get(world.rank, LOOKING_HOSTS) < LOOKING_HOSTS
-    mine = "".join(f"{halt} " for halt in _news(world)) if looks else ""
+    return "".join(f"{halt} " for halt in _news(world)) if looks else ""
+
+
+def note(world: World, halts: str) -> None:
     lineage = world.lineage
-    for halt in world.side_channel.all_reduce(mine.encode()).decode().split():
+    for halt in halts.split():
         if all(halt != known.halt for known in lineage.lifts):
             lineage.lifts.add(halt=halt, at=Point(attempt=lineage.attempt, step=lineage.step))
     del lineage.lifts[:-MAX_LIFTS]

@@ -75,11 +75,16 @@ def name_within(path: Path, folder: Path) -> str | None:
     return str(path.relative_to(folder)) if path.is_relative_to(folder) else None
 
 
+def names_in(folder: Path) -> list[str]:
+    """Like `files_in`, and far cheaper for a folder with thousands."""
+    with contextlib.suppress(*ABSENT):
+        return sorted(os.listdir(folder))
+    return []
+
+
 def files_in(folder: Path, pattern: str = "*") -> list[Path]:
     """Its files and folders, sorted. Empty if there is no such folder."""
-    with contextlib.suppress(*ABSENT):
-        return [folder / name for name in sorted(fnmatch.filter(os.listdir(folder), pattern))]
-    return []
+    return [folder / name for name in fnmatch.filter(names_in(folder), pattern)]
 
 
 def entries_in(folder: Path, deep: bool = False) -> list[Entry]:

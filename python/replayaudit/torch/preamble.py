@@ -32,7 +32,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.kernels.fingerprint import local
-from replayaudit.torch.preflight import refuse
+from replayaudit.torch.preflight import refuse_alike
 from replayaudit.torch.state.objects import whole_fingerprint
 from replayaudit.torch.state.training import State, leaves_of
 from replayaudit.torch.verify.proof import Proof
@@ -101,9 +101,10 @@ class Preamble:
 
     def restart(self, report_only: bool) -> str:
         """Returns what it has put back. Raises SetupError."""
-        what = as_rank_0_sees(self._world, self._what_to_put_back)
-        refuse(self._world, _CHANGED_TWICE, when=what == _UNCLEAR and not report_only)
-        self._put_back(with_rates=what == ALL)
+        world = self._world
+        what, counted = as_rank_0_sees(world, lambda: (self._what_to_put_back(), self._counted()))
+        refuse_alike(world, _CHANGED_TWICE, when=what == _UNCLEAR and not report_only)
+        self._put_back(what == ALL, counted)
         return ALL if what == ALL else ALL_BUT_RATES
 
     def begin_proof(self, proof: Proof) -> None:
@@ -111,7 +112,7 @@ class Preamble:
         run = restart_at_start_of(self._world, proof)
         what = run.setup.get(PUT_BACK) if run else ALL
         if what:
-            self._put_back(with_rates=what == ALL)
+            self._put_back(what == ALL, as_rank_0_sees(self._world, self._counted))
 
     def _what_to_put_back(self) -> str:
         first: dict[str, Any] = {}
@@ -135,7 +136,7 @@ class Preamble:
     def _changed(self, rates: Mapping[str, int]) -> dict[str, int]:
         return {name: each for name, each in rates.items() if self._rates.get(name, each) != each}
 
-    def _put_back(self, with_rates: bool) -> None:
+    def _put_back(self, with_rates: bool, counted: list[str]) -> None:
         state, loaded = self._state, self._loaded
         if (flagged := state.flags.restore_weights()) and self._world.rank == 0:
             log.warning(_FLAG_PUT_BACK, flagged[0])
@@ -151,7 +152,7 @@ class Preamble:
         extra = [name for name in changed if self._is_trainings(name, now["extra"][name])]
         # The script may have added buffers and groups of weights, which keep what they have.
         old, new = loaded["buffers"], now["buffers"]
-        counts = {n: old[n] for n in as_rank_0_sees(self._world, self._counted) if n in old}
+        counts = {n: old[n] for n in counted if n in old}
         loaded["buffers"] = new | _of_moved_layers(old, new) | counts
         left = [n for n in old if n in new and _differ(old[n], loaded["buffers"][n])]
         left += [f"extra[{name!r}]" for name in changed if name not in extra]

@@ -48,6 +48,7 @@ class RunFolder(Retention, Doubts, Services):
 
     Args:
         path: `Settings.folder`. It is created if it does not exist.
+        opens: If False, that is left to `open`.
     """
 
     def note_end(self, group: bytes, why: bytes) -> None:

@@ -59,11 +59,12 @@ class Launch:
 
 
 class Attempts:
-    def __init__(self, path: Path | str) -> None:
+    def __init__(self, path: Path | str, opens: bool = True) -> None:
         self.path = Path(path).resolve()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
         self._spools, self._launches = self.path / "spools", self.path / "launches"
-        self._make_folders()
+        if opens:
+            self.open()
         self._shared_service, self._plain, self._history = "", False, ""
         self._trained_since = 0
         self.upkeep = Upkeep(self.path)
@@ -77,14 +78,14 @@ class Attempts:
         folder that was rolled back in place looks as it did, so the clock is also used unless the
         caller has `confirmed` that nothing is newer than `after` and the folder.
         """
-        stamp = self._attempts / "stamp"
-        if (noted := read_checked(stamp, if_damaged=b"another")) not in (b"", self._stamp()):
+        stamp, taken = self._attempts / "stamp", self._taken()
+        if (noted := read_checked(stamp, if_damaged=b"another")) not in (b"", self._stamp(taken)):
             after = max(after, _clock())
             log.warning("%s is a copy, or was restored: its attempts skip ahead", self.path)
-        elif not confirmed and self.has_begun():
+        elif not confirmed and taken:
             after = max(after, _clock())
             log.warning("nobody can confirm that %s is current: its attempts skip ahead", self.path)
-        attempt = max([after, *self._taken(), *(each for each, _ in self.checkpoints())]) + 1
+        attempt = max([after, *taken, *(each for each, _ in self.checkpoints())]) + 1
         try:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
@@ -96,8 +97,8 @@ class Attempts:
         self._history = ""  # It may have changed by the next attempt.
         if self._plain:
             write_file(self._attempts / f"{attempt}.plain", b"", sync=False)
-        if noted != self._stamp():
-            write_checked(stamp, self._stamp())
+        if noted != (now := self._stamp(taken or self._taken())):
+            write_checked(stamp, now)
         return attempt
 
     def began_s(self, attempt: int) -> float:
@@ -108,7 +109,8 @@ class Attempts:
             return 0.0
 
     def has_begun(self) -> bool:
-        return bool(self._taken())
+        with os.scandir(self._attempts) as entries:  # A long run has thousands.
+            return any(each.name.isdigit() for each in entries)
 
     def note_one_host(self, attempt: int) -> None:
         """Records that an attempt runs on one host, which can earn no more than `screened`."""
@@ -239,7 +241,8 @@ class Attempts:
         names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
-    def _make_folders(self) -> None:
+    def open(self) -> None:
+        """Makes the folders, and has this host look afresh. One process of each host must."""
         there: list[str] = []
         # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
         with contextlib.suppress(OSError):
@@ -250,6 +253,8 @@ class Attempts:
 
     def _unheard_by_a_shared_service(self) -> set[int]:
         """The attempts that had the run's own service, if the newest has a shared one."""
+        if not self.has_own_service():
+            return set()
         taken = self._taken()
         if not self.had_other_service(max(taken, default=0), shared=False):
             return set()
@@ -258,9 +263,8 @@ class Attempts:
     def _had_one_host(self, attempt: int) -> bool:
         return is_file(self._attempts / f"{attempt}.one-host")
 
-    def _stamp(self) -> bytes:
+    def _stamp(self, taken: list[int]) -> bytes:
         """When the first attempt's file came to be here. No copy can keep that time."""
-        taken = self._taken()
         return stat_of(self._attempts / str(min(taken))).stamp.encode() if taken else b""
 
     def _taken(self) -> list[int]:

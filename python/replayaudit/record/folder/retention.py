@@ -44,8 +44,8 @@ log = logging.getLogger("replayaudit")
 
 
 class Retention(Origins, Services, Cases):
-    def __init__(self, path: Path | str) -> None:
-        super().__init__(path)
+    def __init__(self, path: Path | str, opens: bool = True) -> None:
+        super().__init__(path, opens)
         self._unwritten_misses: set[Path] = set()
 
     def being_verified(self) -> Path | None:

@@ -44,11 +44,6 @@ Read = Callable[[int], tuple[dict[str, Any], str, dict[str, Any]]]
 _HELD, _CHANCE = "the tensors that it holds", "chance."
 
 
-def is_needed(world: World, path: Path) -> bool:
-    """Whether the checkpoint is of another number of ranks. All ranks call it."""
-    return bool(world.side_channel.all_reduce(b"y" * _has_other_ranks(world, path), max))
-
-
 def is_anothers_start(world: World, path: Path) -> bool:
     """Whether it is the run's checkpoint 0, of another number of ranks.
 

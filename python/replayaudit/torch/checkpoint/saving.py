@@ -23,6 +23,7 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group import reporting
+from replayaudit.group.shared_rounds import going_ahead, let_others_follow
 from replayaudit.group.world import World
 from replayaudit.job import PRIME
 from replayaudit.record import checkpoint
@@ -36,7 +37,9 @@ from replayaudit.record.files import (
 from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards, staging
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
+from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.checkpoint.metadata import Slots
+from replayaudit.torch.checkpoint.ownership import lineage_in
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprint, local
@@ -164,9 +167,16 @@ def resume(
     asked again. Raises SetupError if that gives the same path, or if the job does not fit the
     checkpoint. `check_data` is as in `resharding.load`.
     """
-    path = first_undamaged(world, choose, lambda each: _find_damage(world, each))
+    manifests: dict[Path, dict[str, Any]] = {}
+
+    def damage_in(path: Path) -> str:
+        manifests[path], damage = _find_damage(world, path)
+        return damage
+
+    with going_ahead(world.side_channel):
+        path = first_undamaged(world, choose, damage_in)
     if path:
-        world.lineage, problem = _load(world, state, path, check_data)
+        world.lineage, problem = _load(world, state, path, manifests[path], check_data)
         refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
 
@@ -176,8 +186,10 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
 
     The caller must then compare the state's fingerprint with the lineage's.
     """
-    damage = _find_damage(world, path)
-    return (world.lineage, damage) if damage else _load(world, state, path, check_data=False)
+    manifest, damage = _find_damage(world, path)
+    if damage:
+        return world.lineage, damage
+    return _load(world, state, path, manifest, check_data=False)
 
 
 def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
@@ -185,11 +197,11 @@ def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage,
 
     All ranks call it. Raises SetupError if the checkpoint is damaged.
     """
-    lineage, small_state, problem = world.lineage, {}, _find_damage(world, path)
+    lineage, small_state, (manifest, problem) = world.lineage, {}, _find_damage(world, path)
     if not problem:
         try:
             small_state = _unpack(_read_small_state(path, world.rank), device)[0]
-            lineage = checkpoint.read_lineage(path)
+            lineage = lineage_in(manifest)
         except _UNREADABLE as error:
             problem = str(checkpoint.unusable(path, error))
     refuse(world, problem)
@@ -442,20 +454,14 @@ def _slots(manifest: dict[str, Any]) -> Slots:
     return Slots(manifest["ranks"], *manifest["slots"])
 
 
-def _find_damage(world: World, path: Path) -> str:
+def _find_damage(world: World, path: Path) -> tuple[dict[str, Any], str]:
     """Hashes a checkpoint before it is loaded, some of its files on each rank. All ranks call it.
 
-    Damage that a second host sees in the same file is marked in the folder, and described on every
-    rank. Damage that only one host sees, or an I/O error, raises SetupError instead, since the
-    checkpoint itself may be good.
+    Returns its manifest too. Damage that a second host sees in the same file is marked in the
+    folder, and described on every rank. Damage that only one host sees, or an I/O error, raises
+    SetupError instead, since the checkpoint itself may be good.
     """
-    manifest, problem = {}, ""
-    try:
-        manifest = checkpoint.read_manifest(path)
-        if "slots" not in manifest:
-            raise checkpoint.unusable(path, "an older replayaudit wrote it")
-    except ValueError as error:
-        problem = str(error) if manifest else with_way_on(world, str(error))
+    manifest, problem = as_rank_0_sees(world, lambda: _read_manifest(world, path))
     refuse(world, problem)
 
     def anyones(text: str) -> str:
@@ -463,7 +469,9 @@ def _find_damage(world: World, path: Path) -> str:
 
     digest, own_damage = _check_file(world, path, manifest, world.rank)
     if world.tally.take(digests=int(digest or 0))["digests"] == manifest["digests"]:
-        return ""
+        return manifest, ""
+    # A host that does not see the checkpoint at all must not have it marked.
+    refuse(world, _read_manifest(world, path)[1])
     world.side_channel.post("digest of own file", digest.encode())
     writer = world.roster.audited_by(world.rank, 0)
     digest, damage = _check_file(world, path, manifest, writer)
@@ -479,7 +487,17 @@ def _find_damage(world: World, path: Path) -> str:
     confirmed = confirmed or "a file is of another state"
     if world.rank == 0:
         checkpoint.mark_damaged(path, confirmed)
-    return str(checkpoint.unusable(path, confirmed))
+    return manifest, str(checkpoint.unusable(path, confirmed))
+
+
+def _read_manifest(world: World, path: Path) -> tuple[dict[str, Any], str]:
+    """Also gives what is wrong with it, or ""."""
+    try:
+        manifest = checkpoint.read_manifest(path)
+    except ValueError as error:
+        return {}, with_way_on(world, str(error))
+    older = str(checkpoint.unusable(path, "an older replayaudit wrote it"))
+    return manifest, "" if "slots" in manifest else older
 
 
 def _share(world: World, manifest: dict[str, Any], rank: int) -> range:
@@ -489,6 +507,7 @@ def _share(world: World, manifest: dict[str, Any], rank: int) -> range:
 
 def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -> tuple[str, str]:
     """Returns the sum of the digests of a rank's share, or else its damage. All ranks call it."""
+    let_others_follow(world.side_channel)
     digests, damage, trouble = 0, "", ""
     try:
         for writer in _share(world, manifest, rank):
@@ -505,11 +524,13 @@ def _check_file(world: World, path: Path, manifest: dict[str, Any], rank: int) -
     return "" if damage else str(digests % PRIME), damage
 
 
-def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lineage, str]:
+def _load(
+    world: World, state: State, path: Path, manifest: dict[str, Any], check_data: bool
+) -> tuple[Lineage, str]:
     def read(rank: int) -> Any:
         return _unpack(_read_small_state(path, rank), state.device)
 
-    if resharding.is_needed(world, path):
+    if manifest["ranks"] != world.group.size:
         return resharding.load(world, state, path, read, check_data, _UNREADABLE), ""
     try:
         small_state, sources, layout = read(world.rank)
@@ -518,7 +539,7 @@ def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lin
         extra = small_state["extra"].items()
         state.extra_states.loaded = {name: whole_fingerprint(each) for name, each in extra}
         state.set_small_state(small_state)
-        return checkpoint.read_lineage(path), ""
+        return lineage_in(manifest), ""
     except _UNREADABLE as error:
         return world.lineage, str(checkpoint.unusable(path, error))
 

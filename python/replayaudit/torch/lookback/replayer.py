@@ -123,13 +123,14 @@ class Replayer:
         self._setup["the level"] = repr(level)
         inner_mode = options.get("inner_mode", lambda *_: contextlib.nullcontext())
         self._runner = Runner(
-            _lone_world(self._chip, Path(order.folder)),
+            world := _lone_world(self._chip, Path(order.folder)),
             state,
             level,
             lambda step, _: inner_mode(step, "replay"),
             TorchSettings.deadline_s,
             report_only=False,
         )
+        world.side_channel.shared.settle()
         self._runner.sums_twice = False
         try:
             self._repeater = Repeater(self._pose, state, self._runner)

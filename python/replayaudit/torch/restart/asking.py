@@ -9,6 +9,7 @@ from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.group.world import World
+from replayaudit.record import questions
 from replayaudit.record.spool import find_command
 from replayaudit.settings import OFFERED_BY
 from replayaudit.torch.settings import TorchSettings
@@ -24,21 +25,35 @@ def run(
     world: World, settings: TorchSettings, *arguments: str, wait_s: int = 0
 ) -> subprocess.CompletedProcess[str] | None:
     """None if the job knows of no service."""
+    if not (command := _command(world, settings, arguments, wait_s)):
+        return None
+    try:
+        return questions.ask(command, _COMMAND_LIMIT_S)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
+
+
+def begin(world: World, settings: TorchSettings, *arguments: str) -> None:
+    """Begins what will probably be given to `run`."""
+    if command := _command(world, settings, arguments, 0):
+        questions.begin(command, _COMMAND_LIMIT_S)
+
+
+def _command(
+    world: World, settings: TorchSettings, arguments: tuple[str, ...], wait_s: int
+) -> list[str]:
     command = [find_command(), *arguments, str(settings.folder)]
     command += "--timeout", f"{wait_s or WAIT_S}s"
     if settings.service or not settings.embedded:
         service = settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY)
         if not service:
-            return None
+            return []
         command += "--service", service
     elif arguments[0] in ("checkpoints", "vet") and os.path.exists(
         f"{settings.folder}/service/spools"
     ):
         command += "--service", str(settings.folder.absolute())  # It may be returning to its own.
-    try:
-        return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
-    except (OSError, subprocess.TimeoutExpired) as error:
-        return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
+    return command
 
 
 def checkpoints(

@@ -384,11 +384,22 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
     return _GRADES[_GRADES.index(Grade.Name(best)) :]
 
 
+def ask_early(world: World, settings: TorchSettings) -> None:
+    """Begins the question that `choose` will probably have. It is for rank 0."""
+    if not (is_ordered(settings) or settings.report_only) and (last := _last_untainted(world)):
+        asking.begin(world, settings, *_question(settings, _acceptable(settings, last)[0]))
+
+
+def _question(settings: TorchSettings, grade: str) -> tuple[str, ...]:
+    doubtful = f"--accept-doubtful={bool(settings.accept_doubtful)}"
+    return "resume", "--quick", "--accept", grade, doubtful
+
+
 def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
     """Returns the path on offer and "", or "" and why there is none. Logs if it is unproved."""
-    said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
+    said = ""
     for grade in grades:
-        asked = asking.run(world, settings, "resume", "--quick", "--accept", grade, doubtful)
+        asked = asking.run(world, settings, *_question(settings, grade))
         if asked is None:
             return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
         said = asked.stderr.strip()
