@@ -206,10 +206,6 @@ class ReplayLog:
             )
 
     @property
-    def is_on(self) -> bool:
-        return bool(self._writer)
-
-    @property
     def has_gaps(self) -> bool:
         """For the gradient's tally, since a step can be replayed only if all ranks logged it."""
         return bool(self._writer and self._writer.problem())
