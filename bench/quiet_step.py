@@ -10,26 +10,30 @@ as that of 4,096 ranks, and its messages are delayed. A seed gives every variant
 """
 
 import argparse
+import multiprocessing
 import os
 import random
 import statistics
 import struct
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import torch
+import torch._dynamo  # Each rank would otherwise import it, for its optimizer.
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import digest
 from replayaudit.group import side_channel
 from replayaudit.group.connection import Connection
-from replayaudit.standin import exchange
+from replayaudit.standin import exchange, gloo
+from replayaudit.standin.local import free_address
 from replayaudit.torch import Audit
-from tests.support import ranks
 
+FORK = multiprocessing.get_context("fork")
 VARIANTS = "off", "audited", "instant"
 #: The first steps are sampled, or follow a sample.
 WARM_UP_STEPS = 5
@@ -55,8 +59,11 @@ def train(
 ) -> tuple[float, str]:
     """Returns the mean time of a quiet step, and the last weights."""
     side_channel.FAN_OUT, exchange.MAX_TEAM = 2, 4
-    os.environ["TORCH_GLOO_LAZY_INIT"] = "1"
-    ranks.start_rank(rank, coordinator, root, options.ranks)
+    os.environ |= {"TORCH_GLOO_LAZY_INIT": "1", "REPLAYAUDIT_HOST": "h{rank}"}
+    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, options.ranks)
     delay_messages(options.delay_ms / 1000 * (variant != "instant"))
     teams = map(list, exchange.teams_of(rank, options.ranks))
     groups = [dist.new_group(team, use_local_synchronization=True) for team in teams]
@@ -98,7 +105,10 @@ def train(
 
 def run(options: argparse.Namespace, variant: str, seed: int) -> tuple[float, str]:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as root:
-        ends = ranks.on_ranks(options.ranks, train, options, variant, seed, Path(root))
+        job = free_address(), options, variant, seed, Path(root)
+        with ProcessPoolExecutor(options.ranks, FORK) as pool:
+            ranks = [pool.submit(train, rank, *job) for rank in range(options.ranks)]
+            ends = [each.result() for each in ranks]
     return statistics.mean(step_s for step_s, _ in ends), ends[0][1]
 
 
