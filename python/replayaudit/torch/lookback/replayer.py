@@ -189,6 +189,9 @@ class Replayer:
     def any_rank(self, flag: bool) -> bool:
         return flag
 
+    def may_be_signalled(self) -> bool:
+        return True
+
     def proved_random_state(self) -> dict[str, Any]:
         return {}
 
