@@ -64,17 +64,19 @@ class ReplayResult(_message.Message):
     def __init__(self, at: _Optional[_Union[_evidence_pb2.Point, _Mapping]] = ..., replayer: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., problem: _Optional[str] = ..., chip: _Optional[_Union[_evidence_pb2.Chip, _Mapping]] = ..., claimed: _Optional[str] = ..., got: _Optional[str] = ..., control_claimed: _Optional[str] = ..., control_got: _Optional[str] = ..., partners: _Optional[_Iterable[_Union[_evidence_pb2.Chip, _Mapping]]] = ..., ran_otherwise: _Optional[bool] = ..., partner_hosts: _Optional[_Iterable[str]] = ..., compared_all_it_left: _Optional[bool] = ..., logged_all_it_read: _Optional[bool] = ..., unmatched: _Optional[bool] = ...) -> None: ...
 
 class LoggedAttempt(_message.Message):
-    __slots__ = ("state", "log_folder", "chips", "stretch_steps", "launch", "on_own_disks")
+    __slots__ = ("state", "log_folder", "chips", "stretch_steps", "launch", "on_own_disks", "block_ranks")
     STATE_FIELD_NUMBER: _ClassVar[int]
     LOG_FOLDER_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
     STRETCH_STEPS_FIELD_NUMBER: _ClassVar[int]
     LAUNCH_FIELD_NUMBER: _ClassVar[int]
     ON_OWN_DISKS_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_RANKS_FIELD_NUMBER: _ClassVar[int]
     state: _evidence_pb2.LogState
     log_folder: str
     chips: _containers.RepeatedCompositeFieldContainer[_evidence_pb2.Chip]
     stretch_steps: int
     launch: str
     on_own_disks: bool
-    def __init__(self, state: _Optional[_Union[_evidence_pb2.LogState, _Mapping]] = ..., log_folder: _Optional[str] = ..., chips: _Optional[_Iterable[_Union[_evidence_pb2.Chip, _Mapping]]] = ..., stretch_steps: _Optional[int] = ..., launch: _Optional[str] = ..., on_own_disks: _Optional[bool] = ...) -> None: ...
+    block_ranks: int
+    def __init__(self, state: _Optional[_Union[_evidence_pb2.LogState, _Mapping]] = ..., log_folder: _Optional[str] = ..., chips: _Optional[_Iterable[_Union[_evidence_pb2.Chip, _Mapping]]] = ..., stretch_steps: _Optional[int] = ..., launch: _Optional[str] = ..., on_own_disks: _Optional[bool] = ..., block_ranks: _Optional[int] = ...) -> None: ...

@@ -14,6 +14,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 
 from replayaudit.record.files import files_in, make_folder, read_file, write_file
+from replayaudit.torch.history.log_files import BlockLog, Folder, RankLog
 from replayaudit.torch.internals import local
 from replayaudit.torch.lookback.posing import pose
 from tests.support.ranks import on_ranks
@@ -79,6 +80,11 @@ def spoil(faults, bit=12):
 def _spoil(operator, step, bit):
     """In a replayer the step is always 1."""
     override(operator, after=lambda result: NOW["step"] == step and flip(result, bit))
+
+
+def reader_of(log, key, launch, rank, block=None):
+    """By default that rank has files of its own."""
+    return RankLog(BlockLog(Folder(log), key, launch, block or range(rank, rank + 1)), rank)
 
 
 def replay(root, *args, rank=1, ranks=3, stretches=((1, 0, 8),), hosts=("s0",), script=job):

@@ -11,7 +11,7 @@ from replayaudit.torch.lookback.read_ahead import READERS, ReadAhead, Readers
 def test_small_reads_share_one_opening_of_a_file_that_may_grow(tmp_path):
     (path := tmp_path / "rank-0/log").parent.mkdir()
     path.write_bytes(data := bytes(range(200)))
-    source = ReadAhead(Folder(tmp_path), ranks=4096)
+    source = ReadAhead(Folder(tmp_path), blocks=4096)
 
     def read(size_bytes, at, name="log"):
         with source.opened(0, name) as reader:

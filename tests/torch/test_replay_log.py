@@ -16,7 +16,7 @@ from replayaudit.evidence_pb2 import Stretch
 from replayaudit.torch.capture import transcript
 from replayaudit.torch.history import differences, log_files, log_notes, log_writer
 from replayaudit.torch.history.device_reader import DeviceReader
-from tests.torch.logged_jobs import findings, job, replay
+from tests.torch.logged_jobs import findings, job, reader_of, replay
 from tests.torch.small_jobs import DDP, NOW, mlp, run
 
 
@@ -42,7 +42,7 @@ def readable(folder, steps, launch="1-a"):
         except log_files.LogError:
             return False
 
-    reader = log_files.RankLog(folder, b"key", launch, 0)
+    reader = reader_of(folder, b"key", launch, 0)
     return list(filter(has, steps))
 
 

@@ -14,10 +14,9 @@ from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
-from replayaudit.torch.history.log_files import RankLog
 from tests.support import like_nccl
 from tests.support.open_bugs import StillOpenError, promise
-from tests.torch.logged_jobs import findings, replay, spoil
+from tests.torch.logged_jobs import findings, reader_of, replay, spoil
 from tests.torch.small_jobs import DDP, NOW, run
 
 STEPS = 4
@@ -132,11 +131,13 @@ def test_a_team_with_a_faulty_partner_matches_no_step(faulty):
     assert findings(results) == dict.fromkeys(ALL_MATCH, "unrepeated")
 
 
-def test_a_team_gives_no_step_after_a_cut_in_a_partners_log(faulty):
+def test_a_team_gives_no_step_after_damage_in_a_partners_log(faulty):
     [path] = faulty.glob("run/replay-log/rank-0/*")
     key, launch = (faulty / "run/key").read_bytes(), path.name.rpartition("-")[0]
-    step_4 = (log := RankLog(path.parents[1], key, launch, 0)).frame(4)
-    os.truncate(path, log._index[4][2] + step_4.weights_bytes + step_4.details_bytes - 1)
+    log = reader_of(path.parents[1], key, launch, 0, range(2))
+    step_4, data = log.frame(4), bytearray(path.read_bytes())
+    data[log._own(4)[2] + step_4.weights_bytes + step_4.details_bytes - 1] ^= 1
+    path.write_bytes(data)
     found = findings(replayed(faulty, pipelines, "", 4, ["s0", "s1"]))
     assert found == ALL_MATCH | {3: "differs", 4: "rank 0's log is cut or damaged at step 4"}
 

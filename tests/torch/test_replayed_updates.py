@@ -13,10 +13,9 @@ from replayaudit.evidence_pb2 import Chip
 from replayaudit.torch.capture import after_sums, transcript
 from replayaudit.torch.history import loans, log_choice, logged_weights
 from replayaudit.torch.history.device_reader import DeviceReader
-from replayaudit.torch.history.log_files import RankLog
 from replayaudit.torch.history.neighbours import neighbours_of
 from replayaudit.torch.internals import local
-from tests.torch.logged_jobs import findings, replay
+from tests.torch.logged_jobs import findings, reader_of, replay
 from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 from tests.torch.test_beyond_replays import going_bad
 from tests.torch.test_whole_updates import sharded
@@ -194,7 +193,7 @@ def test_a_neighbours_verdicts_clear_all_steps_up_to_a_naming_and_their_loss_non
     assert found() == dict.fromkeys(range(1, 6), "matches")
     [path] = tmp_path.glob("run/replay-log/rank-2/*")
     key, launch = (tmp_path / "run/key").read_bytes(), path.name.rpartition("-")[0]
-    log = RankLog(path.parents[1], key, launch, 2)
+    log = reader_of(path.parents[1], key, launch, 2)
     assert not log.update_values(1)
     path.write_bytes(path.read_bytes().replace(log.verdict(2), log.verdict(3)))
     assert [step for step, each in found().items() if each != "matches"] == [2]

@@ -13,7 +13,15 @@ from replayaudit.replayer_pb2 import ReplayResult
 from replayaudit.torch.history import log_files
 from replayaudit.torch.lookback.board import Board
 from tests.support.ranks import on_ranks
-from tests.torch.logged_jobs import findings, job, order_replays, replay, replayer, results_in
+from tests.torch.logged_jobs import (
+    findings,
+    job,
+    order_replays,
+    reader_of,
+    replay,
+    replayer,
+    results_in,
+)
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 
 ALL_MATCH = dict.fromkeys(range(1, 9), "matches")
@@ -46,7 +54,7 @@ def names_of(root):
 
 
 def log_of(root, rank):
-    return log_files.RankLog(root / "run/replay-log", *names_of(root), rank)
+    return reader_of(root / "run/replay-log", *names_of(root), rank)
 
 
 def places_in(root, rank):

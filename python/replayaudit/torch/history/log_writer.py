@@ -5,13 +5,13 @@ doubt needs are never pruned: newer ones go first.
 """
 
 import contextlib
-import itertools
+import math
 import os
 import queue
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -25,20 +25,25 @@ from replayaudit.torch.history import differences, loans, log_files
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_files import (
     LATE_STEPS,
+    MARK,
+    MARKS,
     STRETCH_STEPS,
     Frame,
     Part,
     Volume,
     checksum,
+    stretch_of,
 )
 
 #: An error may be 20,000 steps old when its chip is named, and as many before it must match.
 #: `LoggedSteps` in internal/judge is the same.
 KEPT_STEPS = 45_000
 #: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
-VOLUME_STEPS, VOLUME_SHARE = 64 * STRETCH_STEPS, 1 / 8
+VOLUME_STEPS, VOLUME_SHARE = MARKS * STRETCH_STEPS, 1 / 8
 #: What may wait to be written: three steps, or more if they fit in this.
 MIN_WAITING_STEPS, MAX_WAITING_BYTES = 3, 64 << 20
+#: About what a waiting step holds besides its tensors.
+_STEP_BYTES = 64 << 10
 #: How long the end of a job waits for its last steps to be written.
 CLOSING_S = 20.0
 #: How often the free space is looked up, and how often the file is synced.
@@ -59,7 +64,7 @@ class Slice:
     has_begun: bool = False
 
 
-def _free_bytes_at(folder: Path) -> int:
+def free_bytes_at(folder: Path) -> int:
     """0 if the disk does not answer soon."""
     found: list[int] = []
 
@@ -73,12 +78,14 @@ def _free_bytes_at(folder: Path) -> int:
     return found[0] if found else 0
 
 
-def _last_steps(volumes: list[Volume]) -> Iterator[tuple[Volume, int]]:
-    """Each file, and the last step that it may have."""
-    for at, each in enumerate(volumes):
-        same = (v for v in volumes[at:] if v.launch == each.launch)
-        later = (v.first_step - 1 for v in same if v.first_step > each.first_step)
-        yield each, next(later, each.first_step + VOLUME_STEPS)
+def _last_steps(volumes: Iterable[Volume]) -> dict[Volume, int]:
+    """The last step that each file may have, from the oldest to the newest."""
+    ends, next_steps = dict[Volume, int](), dict[str, int]()
+    for each in sorted(volumes, reverse=True):
+        later = next_steps.get(each.launch, 0)
+        ends[each] = later - 1 if later > each.first_step else each.first_step + VOLUME_STEPS
+        next_steps[each.launch] = each.first_step
+    return dict(reversed(ends.items()))
 
 
 def _has_any(volume: Volume, last_step: int, steps: Sequence[Stretch]) -> bool:
@@ -97,15 +104,26 @@ def _frame_for(step: int, part: Part, body: list[Any]) -> Frame:
 class LogWriter:
     """`spare_bytes` of the disk are left alone, for checkpoints. `ranks` share the rest.
 
-    `width` is the bytes of one weight, or 0 if they are to be written as they are.
+    `width` is the bytes of one weight, or 0 if they are to be written as they are. The files are
+    those of its `block`, which by default has no other rank.
     """
 
     def __init__(
-        self, log: Path, key: bytes, launch: str, rank: int, ranks: int, heading: bytes, width: int
+        self,
+        log: Path,
+        key: bytes,
+        launch: str,
+        rank: int,
+        ranks: int,
+        heading: bytes,
+        width: int,
+        block: range | None = None,
     ) -> None:
         self._log, self._launch, self._rank, self._ranks = log, launch, rank, ranks
-        self._heading, self._width = heading, width
-        self._seed = log_files.seed_of(key, launch, rank, heading)
+        self._heading, self._width, self._block = heading, width, block or range(rank, rank + 1)
+        self._seed = log_files.seed_of(key, launch, self._block[0])
+        #: Whether it is this rank that writes, prunes and measures them.
+        self.has_files = rank == self._block[0]
         self.spare_bytes = 0
         #: The log's share of the space that would be free without it. Steps in doubt may take as
         #: much again, or half of the rest.
@@ -123,15 +141,25 @@ class LogWriter:
         #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
         self._taken, self._done = (0, 0), (0, 0)
         self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
-        #: What this rank's files may take, or None until the thread has looked.
+        #: What the block's files may take, or None until the thread has looked.
         self._room_bytes: int | None = None
-        # Only the thread uses the rest.
+        # Only the thread uses these.
         self._before: tuple[Slice, list[Bytes]] | None = None
         self._packer = zstandard.ZstdCompressor(1)
+        #: The last step that is written, and one that will begin a file, as far as it has heard.
+        self._last_step = self._whole_at = 0
+        #: The second says that no frame has been lost since the last whole step began.
+        self._needs_whole = self._is_unbroken = False
+        # The rest is about the files, and is used under this lock.
+        self._filing = threading.RLock()
         self._file: BinaryIO | None = None
         self._sizes: dict[Volume, int] | None = None
-        self._last_step = self._most_bytes = 0
-        self._needs_whole = False
+        self._ends: dict[Volume, int] = {}
+        #: The latest step of any frame, and the step that will begin the next file.
+        self._filed_step = self._next_first = self._most_bytes = 0
+        #: What the files may take besides their room, for the steps that were last in doubt.
+        self._extra_bytes = 0
+        self._is_synced, self._has_ended = True, False
         self._looked_s, self._synced_s = -SPACE_S, time.monotonic()
         self._thread = threading.Thread(target=self._run, name="replayaudit log", daemon=True)
         self._thread.start()
@@ -139,11 +167,16 @@ class LogWriter:
     def problem(self) -> str:
         return f"it has gaps: {self.gap}" if self.gap else ""
 
-    def room_bytes(self) -> int:
-        """What this rank's files may take, by the last look at its disk."""
+    def room_bytes(self, free_bytes: int | None) -> float:
+        """What one rank's share of the files may take, by the thread's last look at the disk.
+
+        Until then it goes by `free_bytes`. Without those it knows of no limit.
+        """
         if self._room_bytes is not None:
-            return self._room_bytes
-        return int(self._room_in(_free_bytes_at(self._log), self.share) / self._ranks)
+            return self._room_bytes / len(self._block)
+        if free_bytes is None:
+            return math.inf
+        return self._room_in(free_bytes, self.share) / self._ranks
 
     def is_behind(self) -> bool:
         steps, size_bytes = (a - b for a, b in zip(self._taken, self._done, strict=True))
@@ -156,7 +189,7 @@ class LogWriter:
 
     def write(self, packed: Slice, frame: Frame, details: Callable[[], bytes], size: int) -> None:
         """Call it once its gradient has passed. The writer fills in the rest of `frame`."""
-        self._add(partial(self._write, packed, frame, details), 1, size)
+        self._add(partial(self._write, packed, frame, details), 1, size + _STEP_BYTES)
         self.newest_step = packed.step
 
     def write_state(self, packed: Slice, pieces: Iterable[Bytes], size_bytes: int) -> None:
@@ -188,10 +221,13 @@ class LogWriter:
         self._add(self._delete_own, 0, 0)
         self._work.put(None)
 
-    def close(self) -> None:
-        """Waits for the thread to finish its work."""
-        self._add(self._end_volume, 0, 0)
+    def close(self, is_broken: bool = False) -> None:
+        """Waits for the thread to finish its work. If the job `is_broken`, ranks may be lost."""
+        self._add(partial(self._end, is_broken), 0, 0)
         self._work.put(None)
+        self._join(is_broken)
+
+    def _join(self, is_broken: bool) -> None:
         self._thread.join(CLOSING_S)
 
     def _add(self, work: Callable[[], None], steps: int, size_bytes: int) -> None:
@@ -204,15 +240,14 @@ class LogWriter:
                 item[0]()
             except Exception as error:  # Whatever it is, it must cost the job only a gap.
                 self.gap, self._needs_whole = f"it could not be written: {error}", True
-                self._looked_s, self.losses = -SPACE_S, self.losses + 1
-                with contextlib.suppress(OSError):
-                    self._end_volume()
+                self._is_unbroken, self.losses = False, self.losses + 1
             self._done = self._done[0] + item[1], self._done[1] + item[2]
             del item  # It holds a copy of the weights.
 
     def _pack(self, packed: Slice, weights: Iterable[Bytes]) -> None:
         (last, before), self._before = self._before or (Slice(-1), []), None
         is_due = packed.step % STRETCH_STEPS == 1 or self._needs_whole
+        is_due |= last.whole_step < self._whole_at <= packed.step
         packed.whole_step = last.whole_step
         if is_due or last.step != packed.step - 1:
             before, packed.whole_step, self._needs_whole = [], packed.step, False
@@ -238,13 +273,11 @@ class LogWriter:
             self._append(_frame_for(packed.step, part, body), body)
 
     def _may_write(self, packed: Slice) -> bool:
-        """A whole step may begin a file. Any other must follow the step before in one."""
+        """A step that is not whole must follow the step before."""
         if packed.whole_step == packed.step and not packed.has_begun:
-            if self._is_full(packed.step):
-                self._end_volume()
-            packed.has_begun = True
-            return True
-        return bool(self._file) and (packed.has_begun or self._last_step == packed.step - 1)
+            packed.has_begun = self._is_unbroken = True
+            self._write_piece(packed.step, Part.HEADING, [self._heading])
+        return self._is_unbroken and (packed.has_begun or self._last_step == packed.step - 1)
 
     def _write(self, packed: Slice, frame: Frame, details: Callable[[], bytes]) -> None:
         step, is_whole = packed.step, packed.whole_step == packed.step
@@ -265,7 +298,6 @@ class LogWriter:
         )
         self._append(frame, [*parts, rest])
         self._last_step = step
-        self._needs_whole |= not is_whole and self._is_full(step + 1)
 
     def _write_values(self, step: int, pieces: Iterable[Bytes]) -> None:
         for each in pieces if self._has_written(step) else ():
@@ -286,67 +318,107 @@ class LogWriter:
             self._append(frame, [*values, text])
 
     def _write_piece(self, step: int, part: Part, body: list[Any]) -> None:
-        if self._file:
+        if self._is_unbroken:
             self._append(_frame_for(step, part, body), body)
 
     def _has_written(self, step: int) -> bool:
         """If not, what follows of that step is lost."""
-        has_written = bool(self._file) and self._last_step == step
+        has_written = self._is_unbroken and self._last_step == step
         self.losses += not has_written
         return has_written
 
     def _append(self, frame: Frame, body: Sequence[Any]) -> None:
-        step, parts = frame.step, [frame.pack(self._seed), *body]
+        parts = [frame.pack(self._seed, self._rank - self._block[0]), *body]
+        self._whole_at = self._store(frame.step, parts)
+
+    def _store(self, step: int, parts: list[Any]) -> int:
+        """Adds any rank's frame to the files. Returns the step that will begin the next of them."""
+        with self._filing:
+            if self._has_ended:
+                raise OSError("the files are closed")
+            try:
+                if step >= self._next_first:
+                    self._end_volume()
+                self._extend_volume(step, parts)
+            except Exception:
+                self._looked_s = -SPACE_S
+                with contextlib.suppress(OSError):  # Nothing can be read after half a frame.
+                    self._end_volume()
+                raise
+            return self._next_first
+
+    def _extend_volume(self, step: int, parts: list[Any]) -> None:
         if not self._file:
-            parts.insert(0, self._heading)
+            parts = [log_files.OPENING, bytes(MARKS * MARK.size), *parts]
         sizes = self._make_room(step, size_bytes := sum(map(len, parts)))
-        if not self._file:
-            path = log_files.rank_folder(self._log, self._rank) / f"{self._launch}-{step}.log"
+        if not self._file:  # No earlier file may have any of the step that it is named for.
+            self._filed_step = first = max(step, self._filed_step + 1)
+            path = log_files.rank_folder(self._log, self._rank) / f"{self._launch}-{first}.log"
             self._file = path.open("xb")
-            sizes[Volume(int(self._launch.partition("-")[0]), step, self._launch, path)] = 0
-        sizes[next(reversed(sizes))] += size_bytes
+            sizes[Volume(int(self._launch.partition("-")[0]), first, self._launch, path)] = 0
+            self._next_first = first - (first - 1) % VOLUME_STEPS + VOLUME_STEPS
+            self._note_volumes(sizes)
+        volume, at = next(reversed(sizes.items()))
+        filed_step, self._filed_step = self._filed_step, max(step, self._filed_step)
+        sizes[volume], self._is_synced = at + size_bytes, False
         self._file.writelines(parts)
         self._file.flush()
-        self.oldest_step = min(each.first_step for each in sizes)
+        if stretch_of(step) > stretch_of(filed_step):
+            slot = stretch_of(step) - stretch_of(volume.first_step) - 1
+            with contextlib.suppress(OSError):  # A reader then goes on from an earlier mark.
+                place = len(log_files.OPENING) + slot * MARK.size
+                os.pwrite(self._file.fileno(), MARK.pack(at), place)
+        if sizes[volume] > VOLUME_SHARE * (self._room_bytes or 0):
+            # Each rank hears of that before it packs the step, and so can make it whole.
+            self._next_first = min(self._next_first, self._filed_step + 2)
         if time.monotonic() > self._synced_s + SYNC_S:
             self._sync()
 
-    def _sync(self) -> None:
-        if self._file:
-            os.fdatasync(self._file)
-        self._synced_s = time.monotonic()
+    def _note_volumes(self, sizes: dict[Volume, int]) -> None:
+        self._ends = _last_steps(sizes)
+        self.oldest_step = min((each.first_step for each in sizes), default=self.oldest_step)
 
-    def _is_full(self, step: int) -> bool:
-        if not (self._file and self._sizes):
-            return False
-        size_bytes = next(reversed(self._sizes.values()))
-        return step % VOLUME_STEPS == 1 or size_bytes > VOLUME_SHARE * self.room_bytes()
+    def _sync(self) -> None:
+        with self._filing:
+            if self._file and not self._is_synced:
+                try:
+                    os.fdatasync(self._file)
+                except OSError:
+                    self._end_volume()
+                    raise
+            self._is_synced, self._synced_s = True, time.monotonic()
 
     def _make_room(self, step: int, size_bytes: int) -> dict[Volume, int]:
         """Deletes the oldest files, and returns the rest. Raises OSError if that is not enough."""
         if self._sizes is None:
             self._sizes = self._earlier_files()
-        sizes = self._sizes
-        if not self._file or time.monotonic() > self._looked_s + SPACE_S:
+            self._ends = _last_steps(self._sizes)
+        sizes, ends, part = self._sizes, self._ends, len(self._block) / self._ranks
+        if not self._file:
             # It holds weights and data, and may lie where the run's folder does not guard it.
             log_files.rank_folder(self._log, self._rank).mkdir(0o700, parents=True, exist_ok=True)
-            free_bytes = shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
-            self._room_bytes = int(self._room_in(free_bytes, self.share) / self._ranks)
+        if not self._file or time.monotonic() > self._looked_s + SPACE_S:
+            free_bytes = shutil.disk_usage(self._log).free + int(sum(sizes.values()) / part)
+            self._room_bytes = int(self._room_in(free_bytes, self.share) * part)
             most = min(2 * self.share, (1 + self.share) / 2)
-            self._most_bytes = int(self._room_in(free_bytes, most) / self._ranks)
+            self._most_bytes = int(self._room_in(free_bytes, most) * part)
             self._looked_s = time.monotonic()
-        ends = dict(_last_steps(list(sizes)))
-        is_old = min(ends.values(), default=step) <= step - KEPT_STEPS
-        used_bytes, room_bytes = sum(sizes.values()) + size_bytes, self.room_bytes()
-        if not (is_old or used_bytes > room_bytes):
+        is_old = step > self._filed_step and min(ends.values(), default=step) <= step - KEPT_STEPS
+        used_bytes, room_bytes = sum(sizes.values()) + size_bytes, self._room_bytes or 0
+        is_full = used_bytes > room_bytes + (self._extra_bytes * (step <= self._filed_step))
+        if not (is_old or is_full):
             return sizes
         needed, newest = self.in_doubt(), next(reversed(sizes), None)
         kept = {each for each, end in ends.items() if _has_any(each, end, needed)}
-        room_bytes = min(room_bytes + sum(sizes[each] for each in kept), self._most_bytes)
-        for each in (each for each in ends if each not in kept):
-            if used_bytes > room_bytes or ends[each] <= step - KEPT_STEPS:
-                each.path.unlink(missing_ok=True)
-                used_bytes, self.has_pruned = used_bytes - sizes.pop(each), True
+        self._extra_bytes = min(sum(sizes[each] for each in kept), self._most_bytes - room_bytes)
+        room_bytes += self._extra_bytes
+        try:
+            for each in (each for each in ends if each not in kept):
+                if used_bytes > room_bytes or ends[each] <= step - KEPT_STEPS:
+                    each.path.unlink(missing_ok=True)
+                    used_bytes, self.has_pruned = used_bytes - sizes.pop(each), True
+        finally:
+            self._note_volumes(sizes)
         if used_bytes > room_bytes or (self._file and newest not in sizes):
             raise OSError(f"{self._log} has too little free space")
         return sizes
@@ -358,8 +430,9 @@ class LogWriter:
         """Those of earlier launches. It also answers for ranks that this one lacks."""
         found: list[Volume] = []
         with contextlib.suppress(FileNotFoundError):
-            for rank in itertools.count(self._rank, self._ranks):
-                found += log_files.volumes_in(log_files.rank_folder(self._log, rank))
+            for rank in log_files.ranks_in(self._log):
+                if rank % self._ranks in self._block:
+                    found += log_files.volumes_in(log_files.rank_folder(self._log, rank))
         return {each: each.path.stat().st_size for each in sorted(found)}
 
     def _end_volume(self) -> None:
@@ -369,10 +442,15 @@ class LogWriter:
                 file.flush()
                 os.fdatasync(file)
 
+    def _end(self, is_broken: bool) -> None:
+        with self._filing:
+            self._has_ended = True
+            self._end_volume()
+
     def _delete_own(self) -> None:
-        file, self._file, self._before = self._file, None, None
-        if file:
-            file.close()
+        self._before = None
+        with contextlib.suppress(OSError):
+            self._end(is_broken=True)
         for each in self._sizes or ():
             if each.launch == self._launch:
                 each.path.unlink(missing_ok=True)

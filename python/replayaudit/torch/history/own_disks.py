@@ -17,7 +17,7 @@ import stat
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -123,7 +123,7 @@ class Remote:
         return self._ask("GET", f"/rank-{rank}/").decode(errors="replace").split()
 
     @contextlib.contextmanager
-    def opened(self, rank: int, name: str) -> Iterator[Callable[[int, int], bytes]]:
+    def opened(self, rank: int, name: str) -> Iterator[log_files.Read]:
         yield partial(self._read, f"/rank-{rank}/{name}")
 
     def append(self, rank: int, name: str, at: int, data: bytes) -> int:
@@ -262,7 +262,7 @@ class Recopier:
 
     def __init__(self, folder: Path, world: World, launch: str) -> None:
         self._folder, self._run, self._launch = folder, world.folder.path, launch
-        self._host, self._secret = world.chip.host, world.folder.secret()
+        self._host, self._secret = world.chip.host, world.folder.secret
         self._next, self._is_closed = next_hosts(world.roster.chips), False
         self._thread = threading.Thread(target=self._work, name="replayaudit copy", daemon=True)
         self._thread.start()
@@ -301,7 +301,7 @@ class Recopier:
             target = new[place % len(new)] if new else self._next[self._host]
             own = sorted(r for r in ranks if r < len(note.chips) and note.chips[r].host == owner)
             if own and self._next.keys() & held_by == {self._host} and target != self._host:
-                to = Remote(target, self._secret, [self._run / NOTES])
+                to = Remote(target, self._secret(), [self._run / NOTES])
                 for rank in own:
                     _copy(log_files.rank_folder(self._folder, rank), launch, rank, to, {})
                 make_folder(self._run / _COPIES)
@@ -318,8 +318,8 @@ class OwnDiskWriter(LogWriter):
     ) -> None:
         host, run = world.chip.host, world.folder.path
         folder, other = folder_of(log, host), next_hosts(world.roster.chips)[host]
-        self._here = [rank for rank, chip in enumerate(world.roster.chips) if chip.host == host]
-        to = Remote(other, world.folder.secret(), [run / NOTES]) if other != host else None
+        self._here = world.roster.ranks_on(host)
+        to = Remote(other, world.side_channel.secret, [run / NOTES]) if other != host else None
         server = Server(folder, run, run / NOTES, address) if world.rank == self._here[0] else None
         self._copier = Copier(folder, launch, world.rank, to, server)
         self._recopier = Recopier(folder, world, launch) if server else None
@@ -338,8 +338,8 @@ class OwnDiskWriter(LogWriter):
         self._add(self._copier.wake, 0, 0)
         super().discard()
 
-    def close(self) -> None:
-        super().close()
+    def close(self, is_broken: bool = False) -> None:
+        super().close(is_broken)
         self._copier.close(CLOSING_S)
         if self._recopier:
             self._recopier.close()

@@ -8,7 +8,9 @@ reads it. log_files.py has the format.
 
 import contextlib
 import json
+import math
 import os
+import sys
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -26,6 +28,7 @@ from torch.distributed.fsdp import FSDPModule
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Stretch
 from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch import internals
 from replayaudit.torch.capture.after_sums import AfterBuckets, AfterScatters, AfterSums
@@ -33,14 +36,14 @@ from replayaudit.torch.capture.following import FOLLOWING
 from replayaudit.torch.capture.leftovers import Place, Value
 from replayaudit.torch.capture.own_sums import CHANGES_SUMS, AfterOwnSums
 from replayaudit.torch.capture.transcript import Transcript, path_of
-from replayaudit.torch.history import log_choice, log_files, script_code, set_up
+from replayaudit.torch.history import blocks, log_choice, log_files, script_code, set_up
 from replayaudit.torch.history.between_steps import KEY, BetweenSteps, Work
 from replayaudit.torch.history.device_reader import DeviceReader
 from replayaudit.torch.history.loans import Loan
 from replayaudit.torch.history.log_choice import Forecast, Sizes
 from replayaudit.torch.history.log_files import Frame
 from replayaudit.torch.history.log_notes import TURNED_OFF, LogNotes
-from replayaudit.torch.history.log_writer import LogWriter, Slice
+from replayaudit.torch.history.log_writer import LogWriter, Slice, free_bytes_at
 from replayaudit.torch.history.logged_weights import OWN_SUMS, LoggedWeights
 from replayaudit.torch.history.neighbours import Neighbours, neighbours_of
 from replayaudit.torch.history.own_disks import OwnDiskWriter
@@ -147,7 +150,11 @@ class ReplayLog:
         #: What the writer may be reading of the job's own memory.
         self._loans: list[Loan] = []
         self._neighbours: Neighbours | None = None
+        #: On the log's disk, as the job began. No step waits for a look at it.
+        self._free_bytes: int | None = None
         if not self._has_begun and settings.replay_log is not False:
+            if world.rank == 0 or self._on_own_disks:
+                self._free_bytes = free_bytes_at(self._folder)
             self._between_steps.start()
 
     def begin(self, gradient: Gradient) -> None:
@@ -274,11 +281,17 @@ class ReplayLog:
         if neighbours:
             neighbours.close()
         if writer := self._writer or self._discarded:
-            writer.close()
+            writer.close(self._is_broken())
         self._tell()
         self._writer = self._step = self._notes = None
         self._between_steps.stop()
         set_up.stop()
+
+    def _is_broken(self) -> bool:
+        """Whether other ranks may not come to close their logs."""
+        in_order = StoppedError | StopIteration | GeneratorExit | SystemExit | None
+        has_raised = hasattr(sys, "last_value") or not isinstance(sys.exception(), in_order)
+        return has_raised or self._world.side_channel.closed
 
     def _work_between(self) -> Work:
         """All so far. It is in the records of both steps, as either's checkpoint may hold it."""
@@ -471,16 +484,19 @@ class ReplayLog:
             if not settings.replay_log_disk:
                 self._writer.delete_abandoned(self._folder, world.chip.host)
         else:
-            who = world.key, launch, world.rank, world.group.size
-            self._writer = LogWriter(self._folder, *who, heading, weights.packed_width)
+            count = blocks.ranks_in_a_block(world.group.size, self._forecast.step_bytes)
+            what = launch, heading, weights.packed_width
+            self._writer = blocks.writer_for(world, count, self._folder, *what)
+            self._where.block_ranks = count
         self._writer.in_doubt, self._writer.share = self._in_doubt, settings.replay_log_space
 
     def _agree_on_reach(self, writer: LogWriter) -> None:
         """A step can be replayed only if all ranks have it, so each gives the worst one's reach."""
         channel = self._world.side_channel
         oldest = writer.oldest_step
-        mine = json.dumps([writer.room_bytes(), -oldest, -oldest * writer.has_pruned, oldest])
-        least = json.loads(channel.all_reduce(mine.encode(), _least_of_each))
+        mine = [writer.room_bytes(self._free_bytes), -oldest, -oldest * writer.has_pruned, oldest]
+        text = json.dumps(mine if writer.has_files else [math.inf] * len(mine))
+        least = json.loads(channel.all_reduce(text.encode(), _least_of_each))
         state, room_bytes = self._where.state, least[0] * channel.size
         state.size = self._forecast.describe(room_bytes)
         state.reach_steps = self._forecast.reach_steps(room_bytes)

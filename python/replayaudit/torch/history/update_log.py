@@ -89,8 +89,10 @@ class UpdateLog:
         self.twin: int | None = None
         if len(self.shared) == len(state.parameters) and not _shards_its_optimizer(state):
             replicas = weights.peers if weights.has_own_sums else state.replica_ranks
-            others = (r for r in replicas if world.roster.chips[r].host != world.chip.host)
-            self.twin = min(others, key=lambda r: (r - world.rank) % world.group.size, default=None)
+            ring = sorted(replicas, key=lambda r: (r - world.rank) % world.group.size)
+            self.twin = next(
+                (r for r in ring if world.roster.chips[r].host != world.chip.host), None
+            )
         #: The last step that is on a tape, and by name the fingerprints of the state that it left.
         self.taped_step, self.left = 0, dict[str, Fingerprint]()
         #: The last step whose tape is whole, and the state as that began.

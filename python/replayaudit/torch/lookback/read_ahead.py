@@ -1,66 +1,82 @@
-"""Hides the storage's delay from a replayer, which reads a little of every rank's log in a step."""
+"""Hides the storage's delay from a replayer, which reads a little of every block in a step."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import TypeVar
 
-from replayaudit.torch.history.log_files import Source
+from replayaudit.torch.history.log_files import Read, Source
 
-#: How many ranks' files are read at once.
+#: How many files are read at once.
 READERS = 64
-#: What is kept of all ranks' files together, and at most of one's.
-_KEPT_BYTES, _MAX_WINDOW_BYTES = 512 << 20, 256 << 10
+#: What is kept of all files together, and at most of one's.
+_KEPT_BYTES, _MAX_WINDOW_BYTES = 512 << 20, 1 << 20
 
 T = TypeVar("T")
 
 
 class ReadAhead:
-    """A `Source` for one of so many `ranks`. It keeps what followed its last small read.
+    """A `Source` for one of so many blocks. It keeps what followed its last two small reads.
 
-    A log only grows, so nothing that is kept can be out of date.
+    A log only grows, so no frame that is kept can be out of date.
     """
 
-    def __init__(self, source: Source, ranks: int) -> None:
-        self._source, self._window_bytes = source, min(_KEPT_BYTES // ranks, _MAX_WINDOW_BYTES)
-        self._name, self._at, self._kept = "", 0, b""
+    def __init__(self, source: Source, blocks: int) -> None:
+        self.source, self.window_bytes = source, min(_KEPT_BYTES // blocks // 2, _MAX_WINDOW_BYTES)
+        #: Each one's file, place and bytes, with the newest first.
+        self.kept: list[tuple[str, int, bytes]] = []
 
     def __str__(self) -> str:
-        return str(self._source)
+        return str(self.source)
 
     def names(self, rank: int) -> list[str]:
-        return self._source.names(rank)
+        return self.source.names(rank)
 
-    @contextlib.contextmanager
-    def opened(self, rank: int, name: str) -> Iterator[Callable[[int, int], bytes]]:
-        """The file is opened only if a read needs that."""
-        readers: list[Callable[[int, int], bytes]] = []
+    def opened(self, rank: int, name: str) -> contextlib.AbstractContextManager[Read]:
+        return _Opened(self, rank, name)
 
-        def read(size_bytes: int, at: int) -> bytes:
-            start = at - self._at
-            if name == self._name and 0 <= start <= len(self._kept) - size_bytes:
-                return self._kept[start : start + size_bytes]
-            if not readers:
-                readers.append(stack.enter_context(self._source.opened(rank, name)))
-            if size_bytes >= self._window_bytes:
-                return readers[0](size_bytes, at)
-            if kept := readers[0](self._window_bytes, at):
-                self._name, self._at, self._kept = name, at, kept
-            return kept[:size_bytes]
 
-        with contextlib.ExitStack() as stack:
-            yield read
+class _Opened:
+    """The file is opened only if a read needs that."""
+
+    def __init__(self, ahead: ReadAhead, rank: int, name: str) -> None:
+        self._ahead, self._rank, self._name = ahead, rank, name
+        self._file: contextlib.AbstractContextManager[Read] | None = None
+
+    def __enter__(self) -> Read:
+        return self._read
+
+    def __exit__(self, *_: object) -> None:
+        if self._file:
+            self._file.__exit__(None, None, None)
+
+    def _read(self, size_bytes: int, at: int) -> bytes:
+        ahead = self._ahead
+        for name, start, kept in ahead.kept:
+            if 0 <= at - start <= len(kept) - size_bytes and name == self._name:
+                return kept[at - start : at - start + size_bytes]
+        if not self._file:
+            file = ahead.source.opened(self._rank, self._name)
+            self._read_file, self._file = file.__enter__(), file
+        if size_bytes >= ahead.window_bytes:
+            return self._read_file(size_bytes, at)
+        if kept := self._read_file(ahead.window_bytes, at):
+            ahead.kept = [(self._name, at, kept), *ahead.kept[:1]]
+        return kept[:size_bytes]
 
 
 class Readers:
-    def __init__(self) -> None:
+    """So many ranks in a row share a file, and so a thread."""
+
+    def __init__(self, block_ranks: int = 1) -> None:
+        self._block_ranks = block_ranks
         self._threads = ThreadPoolExecutor(READERS, "replayaudit reading")
 
     def map(self, read: Callable[[int], T], ranks: Sequence[int]) -> list[T]:
         """Raises the first rank's error, once no thread is at work any more."""
-        if len(ranks) < 2:
+        if len(ranks) <= self._block_ranks:
             return list(map(read, ranks))
-        count = -(-len(ranks) // READERS)
+        count = -(-len(ranks) // (READERS * self._block_ranks)) * self._block_ranks
 
         def read_from(at: int) -> list[T]:
             return list(map(read, ranks[at : at + count]))

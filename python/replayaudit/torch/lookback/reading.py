@@ -27,8 +27,16 @@ from replayaudit.job import PRIME
 from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
-from replayaudit.torch.history import differences, own_disks
-from replayaudit.torch.history.log_files import Folder, Frame, LogError, RankLog, Source, checksum
+from replayaudit.torch.history import blocks, differences, own_disks
+from replayaudit.torch.history.log_files import (
+    BlockLog,
+    Folder,
+    Frame,
+    LogError,
+    RankLog,
+    Source,
+    checksum,
+)
 from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
 from replayaudit.torch.history.own_disks import NOTES
@@ -89,22 +97,26 @@ class AttemptLog:
         self.attempt, self._ranks, folder = attempt, order.ranks, Path(order.folder)
         try:
             self._key = read_file(folder / "key")
-            self._note = note = json_format.Parse(
-                read_file(note_path(folder, attempt)), LoggedAttempt()
-            )
+            facts = dict(json.loads(read_file(note_path(folder, attempt))))
+            chips = facts.get("chips", [])
+            # Protobuf would take a second for a large job's, and only own disks need them.
+            facts["chips"] = chips if facts.get("onOwnDisks") else []
+            self._note = note = json_format.ParseDict(facts, LoggedAttempt())
             secret = read_file(folder / "secret") if note.on_own_disks else b""
-        except (OSError, ValueError, json_format.ParseError) as error:
+        except (OSError, ValueError, TypeError, json_format.ParseError) as error:
             raise LogError(f"nothing says where attempt {attempt} was logged: {error}") from None
         if not note.launch:
             raise LogError(f"the log was off in attempt {attempt}: {note.state.reason}")
-        if len(note.chips) != order.ranks:
-            raise LogError(f"attempt {attempt} had {len(note.chips)} ranks, not {order.ranks}")
+        if len(chips) != order.ranks:
+            raise LogError(f"attempt {attempt} had {len(chips)} ranks, not {order.ranks}")
         self._folder = Path(order.log_folder or note.log_folder)
         # The run may have been moved or copied since.
         if self._folder.name == IN_RUN_FOLDER:
             self._folder = folder / IN_RUN_FOLDER
         self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
-        #: By rank: where its files are, with the place in use first.
+        #: Their logs are by their first ranks.
+        self._block_ranks, self._blocks = note.block_ranks or 1, dict[int, BlockLog]()
+        #: By rank: where its files are, with the place in use first. Only a lone one has copies.
         self._sources: list[list[Source]] = [[Folder(self._folder)]] * order.ranks
         self._hosts_and_copies: list[list[own_disks.Remote]] = []
         if note.on_own_disks:
@@ -113,7 +125,9 @@ class AttemptLog:
             self._hosts_and_copies = [[hosts[host] for host in each] for each in holders.values()]
             self._sources = [[hosts[host] for host in holders[each.host]] for each in note.chips]
         self._peers, self._places = dict[int, list[int]](), dict[int, list[Place]]()
-        self._readers = Readers()
+        self._readers = Readers(self._block_ranks)
+        #: By kind, the last step that was asked for, its frames, and whether their tally is right.
+        self._tallies: dict[Callable[..., Frame], tuple[int, list[Frame], bool]] = {}
         self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)), "replayaudit unpacking")
         #: What each peer logged of the weights, those ranks, and the step that they are of.
         self._rows, self._owners, self._rows_step = np.empty((0, 0), np.uint8), list[int](), 0
@@ -124,8 +138,11 @@ class AttemptLog:
 
     def of(self, rank: int) -> RankLog:
         if rank not in self._logs:
-            source = ReadAhead(self._sources[rank][0], self._ranks)
-            self._logs[rank] = RankLog(source, self._key, self._note.launch, rank)
+            ranks = blocks.block_of(rank, self._ranks, self._block_ranks)
+            if not (block := self._blocks.get(ranks[0])):
+                source = ReadAhead(self._sources[rank][0], -(-self._ranks // self._block_ranks))
+                block = BlockLog(source, self._key, self._note.launch, ranks)
+            self._logs[rank] = RankLog(self._blocks.setdefault(ranks[0], block), rank)
         return self._logs[rank]
 
     def change_copy(self, rank: int, tried: int) -> bool:
@@ -133,6 +150,8 @@ class AttemptLog:
         if has_another := len(sources := self._sources[rank]) > tried:
             sources.append(sources.pop(0))
             self._logs.pop(rank, None)
+            self._blocks.pop(rank, None)
+            self._tallies.clear()
         return has_another
 
     def serve_own_disk(self, host: str) -> None:
@@ -163,7 +182,7 @@ class AttemptLog:
     @_from_either_copy
     def frames(self, step: int) -> list[Frame]:
         """A launch has each step once, in whichever of its attempts."""
-        return self._readers.map(lambda rank: self.of(rank).frame(step), self.ranks)
+        return self._tally(RankLog.frame, step)[0]
 
     def places(self, rank: int) -> list[Place]:
         if rank not in self._places:
@@ -198,16 +217,13 @@ class AttemptLog:
 
     @_from_either_copy
     def record(self, rank: int, step: int) -> Record:
-        frames = self.frames(step)
+        frames, adds_up = self._tally(RankLog.frame, step)
         details, tensors = self._details(rank, step)
         outcome = Outcome(*details["outcome"])
         outcome = outcome._replace(sent=[(form, value) for form, value in outcome.sent])
         given = resolved(fingerprints(tensors[: details["given"]]))
         places, held = self.places(rank), frames[rank].held
-        total = sum(each.term for each in frames) % PRIME
-        if term_of(held, combine(given), outcome) != frames[rank].term or {
-            f.total for f in frames
-        } != {total}:
+        if term_of(held, combine(given), outcome) != frames[rank].term or not adds_up:
             raise LogError(f"the log of step {step} is not what the ranks tallied in that step")
         others = (each for each in self.peers_of(rank) if frames[each].held != held)
         if any(same_shards(places, self.places(each)) for each in others):
@@ -217,9 +233,8 @@ class AttemptLog:
     @_from_either_copy
     def update(self, rank: int, step: int) -> dict[str, Any]:
         """Its details, with the "digest" of the state that it left, which all ranks vouch for."""
-        frames = self._readers.map(lambda each: self.of(each).update_frame(step), self.ranks)
-        total, own = sum(each.term for each in frames) % PRIME, frames[rank]
-        if draw(rank, own.held) != own.term or {each.total for each in frames} != {total}:
+        frames, adds_up = self._tally(RankLog.update_frame, step)
+        if draw(rank, (own := frames[rank]).held) != own.term or not adds_up:
             raise LogError(f"the log of update {step} is not what the ranks tallied in that step")
         try:
             return dict(json.loads(self.of(rank).update_details(step)), digest=own.held)
@@ -289,6 +304,14 @@ class AttemptLog:
             list(run(partial(self._advance, each, width), parts))
         self._rows_step = step
         return [self._section(*each, weights) for each in enumerate(self.places(rank))]
+
+    def _tally(self, kind: Callable[[RankLog, int], Frame], step: int) -> tuple[list[Frame], bool]:
+        """Every rank's frame, and whether each was told the sum of their terms."""
+        if not (known := self._tallies.get(kind)) or known[0] != step:
+            frames = self._readers.map(lambda rank: kind(self.of(rank), step), self.ranks)
+            total = sum(each.term for each in frames) % PRIME
+            known = self._tallies[kind] = step, frames, {each.total for each in frames} == {total}
+        return known[1:]
 
     def _section(self, section: int, place: Place, weights: LoggedWeights) -> Tensor:
         rows = self._rows

@@ -1,5 +1,7 @@
 """Finds out whether a rank's update was right: by its twin, a neighbour's replay, or our own."""
 
+from collections.abc import Iterable
+from itertools import islice
 from typing import Any
 
 from replayaudit.torch.history.log_files import LogError
@@ -59,8 +61,11 @@ def _by_products_differ(own: dict[str, Any], twins: dict[str, Any]) -> bool:
 
 def _check_others(log: AttemptLog, rank: int, step: int, used: set[tuple[int, str]]) -> None:
     host = log.chip(rank).host
-    peers = [r for r in log.peers_of(rank) if log.chip(r).host != host]
-    for other in (peers or [r for r in log.ranks if log.chip(r).host != host])[:_WITNESSES]:
+
+    def witnesses(ranks: Iterable[int]) -> list[int]:
+        return [*islice((r for r in ranks if log.chip(r).host != host), _WITNESSES)]
+
+    for other in witnesses(log.peers_of(rank)) or witnesses(log.ranks):
         if not (used := used.difference(enumerate(log.update(other, step).get("others", ())))):
             return
     raise LogError(
