@@ -334,7 +334,7 @@ class BlockLog:
 
 
 def _frame_of(found: _Found) -> Frame:
-    return Frame._make(_FRAME.unpack_from(found[0]))
+    return Frame(*_FRAME.unpack_from(found[0]))
 
 
 def _unreadable(rank: int, error: OSError) -> LogError:
