@@ -89,7 +89,7 @@ def restart(root, service, job, steps):
     return ranks
 
 
-@pytest.mark.parametrize(("job", "most_rounds"), [(loop, 14), (framework, 18)])
+@pytest.mark.parametrize(("job", "most_rounds"), [(loop, 12), (framework, 15)])
 def test_a_restart_takes_few_rounds_and_waits_for_no_command_in_turn(
     tmp_path, service, job, most_rounds
 ):

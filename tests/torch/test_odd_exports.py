@@ -33,7 +33,8 @@ def trained(tmp_path, monkeypatch):
         world = SimpleNamespace(
             rank=rank, step=2, key=b"k", lineage=lineage, folder=RunFolder(folder)
         )
-        world.side_channel = SimpleNamespace(rank=rank, all_reduce=lambda mine, _: mine)
+        alone = SimpleNamespace(later=lambda mine, _merge, then: then(mine))
+        world.side_channel = SimpleNamespace(rank=rank, shared=alone)
         (job := exports.Exports(world)).follow([("", model := Model(3, 5))])
         return model, job
 

@@ -8,7 +8,7 @@ import copy
 import dataclasses
 import json
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -62,11 +62,17 @@ class Description:
         return described
 
     @classmethod
-    def of_job(cls, channel: SideChannel, named_modules: Sequence[tuple[str, nn.Module]]) -> Self:
-        """All ranks call it. The settings are rank 0's."""
+    def of_job(
+        cls,
+        channel: SideChannel,
+        named_modules: Sequence[tuple[str, nn.Module]],
+        then: Callable[[Self], None],
+    ) -> None:
+        """All ranks call it, and have it with the next round. The settings are rank 0's."""
         mine = cls.of(named_modules)
         mine.files = {} if channel.rank else mine.files
-        return cls(**json.loads(channel.all_reduce(json.dumps(vars(mine)).encode(), _merged)))
+        said = json.dumps(vars(mine)).encode()
+        channel.shared.later(said, _merged, lambda whole: then(cls(**json.loads(whole))))
 
     def write(self, folder: Path, attempt: int) -> None:
         path = folder / _FOLDER / str(attempt)

@@ -133,9 +133,13 @@ class Exports:
     def follow(self, named_modules: Sequence[tuple[str, nn.Module]]) -> None:
         """Has `save_pretrained` leave the note. Each part does, in case an adapter is merged."""
         _jobs.append(self)
+        keeps = self._is_noting_on_rank_0
+
+        def keep(described: Description) -> None:
+            self._description = described if keeps else None
+
         if self._world:
-            described = Description.of_job(self._world.side_channel, named_modules)
-            self._description = described if self._is_noting_on_rank_0 else None
+            Description.of_job(self._world.side_channel, named_modules, keep)
         with contextlib.suppress(OSError):
             if self._world and not self._world.rank:
                 make_folder(self._world.folder.path / _FILES / _ALL_NOTED, parents=True)

@@ -14,6 +14,7 @@ loaded lie in no bucket. Either way of running a first pass moves them there.
 import contextlib
 import itertools
 import json
+from collections.abc import Callable
 from typing import NamedTuple
 
 import torch
@@ -23,7 +24,7 @@ from replayaudit.group.world import World
 from replayaudit.record import notes
 from replayaudit.record.files import ABSENT, read_file
 from replayaudit.torch import internals
-from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
+from replayaudit.torch.checkpoint.foreign import as_rank_0_sees_later
 from replayaudit.torch.preflight import STATIC_GRAPH, SetupError
 from replayaudit.torch.state.training import State
 
@@ -68,15 +69,15 @@ class Known(NamedTuple):
     saved: list[list[int] | None]
 
     @classmethod
-    def of(cls, world: World, state: State) -> "Known":
-        """All ranks call it."""
+    def learn(cls, world: World, state: State, then: Callable[["Known"], None]) -> None:
+        """All ranks call it, and hear with the next round."""
 
         def look() -> Known:
             with contextlib.suppress(*ABSENT):
                 return cls(read_file(world.folder.path / _NAME).decode("latin-1"), state.buckets)
             return cls(None, state.buckets)
 
-        return cls(*as_rank_0_sees(world, look))
+        as_rank_0_sees_later(world, look, lambda seen: then(cls(*seen)))
 
 
 def restore(known: Known, state: State, only_if_recorded: bool, heeds_record: bool) -> bool:
