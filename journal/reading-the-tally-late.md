@@ -2,7 +2,7 @@
 
 **The problem.** A tally makes every rank wait for the slowest, and a GPU's host wait for its device. The aim was to read it a step later, and still undo a wrong step before anything of it is saved.
 
-**The outcome.** Neither kind of job reads it a whole step late. The stand-in goes on with its next step meanwhile, which hides most of the wait and needs no memory. A PyTorch job can take it after its update, which is off by default.
+**The outcome.** Neither kind of job reads it a whole step late. The stand-in goes on with its next step meanwhile, which hides most of the wait and needs no memory. A PyTorch job could take it after its update. That option [has since been deleted](the-wait-in-a-quiet-step.md), and 11fc7396 has its code.
 
 ## The stand-in
 
