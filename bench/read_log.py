@@ -60,7 +60,7 @@ def write_block(args: argparse.Namespace, first: int) -> None:
             width=4,
             setup={f"the setting {each}": f"{draw(each):x}" for each in range(70)},
         )
-        who = RUN_KEY, LAUNCH, rank, args.ranks, heading, 4, *[block][: len(block) - 1]
+        who: Any = RUN_KEY, LAUNCH, rank, args.ranks, heading, 4, *[block][: len(block) - 1]
         writers.append(writer := Writer(args.folder / "replay-log", *who))
         writer.share = 1
         if rank != first:
@@ -91,7 +91,7 @@ def write(args: argparse.Namespace) -> None:
     note = {"logFolder": "replay-log", "launch": LAUNCH, "chips": chips}
     note |= {"blockRanks": args.block_ranks} if args.block_ranks > 1 else {}
     (args.folder / "logged/1.json").write_text(json.dumps(note))
-    os.fdatasync = lambda _: None
+    vars(os)["fdatasync"] = lambda _: None
     with multiprocessing.get_context("fork").Pool(3) as pool:
         pool.map(partial(write_block, args), range(0, args.ranks, args.block_ranks))
 
