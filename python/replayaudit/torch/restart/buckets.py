@@ -25,7 +25,7 @@ from replayaudit.record import notes
 from replayaudit.record.files import ABSENT, read_file
 from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees_later
-from replayaudit.torch.preflight import STATIC_GRAPH, SetupError
+from replayaudit.torch.preflight import STATIC_GRAPH, SetupError, has_an_unknown_hook
 from replayaudit.torch.state.training import State
 
 _NAME = "ddp-buckets.json"
@@ -36,7 +36,7 @@ def note(state: State) -> None:
     wrappers = state.ddps
     if any(each.static_graph for each in wrappers):  # It was turned on after the preflight.
         raise SetupError(STATIC_GRAPH)
-    takes_a_pass = not any(map(internals.learns_from_each_pass, wrappers))
+    takes_a_pass = not any(map(has_an_unknown_hook, wrappers))
     for place, (ddp, was) in enumerate(zip(wrappers, state.buckets, strict=False)):
         if not was and (order := _order_of(ddp) if takes_a_pass else []):
             state.buckets[place] = order
@@ -53,7 +53,7 @@ def has_a_newcomer(state: State) -> bool:
 def record(world: World, state: State, reruns_repeat: bool) -> None:
     """Saves the order of the buckets, if that is known and a restart should use it."""
     wrappers = state.ddps
-    if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
+    if reruns_repeat and any(map(has_an_unknown_hook, wrappers)):
         return
     if any(orders := list(map(_order_of, wrappers))) and world.rank == 0:
         loss = "a restart from a checkpoint that lacks DDP's buckets may round differently"
@@ -88,7 +88,8 @@ def restore(known: Known, state: State, only_if_recorded: bool, heeds_record: bo
     orders: list[list[int]] = json.loads(known.record or "[]") if heeds_record else []
     pairs = itertools.zip_longest(known.saved, orders, fillvalue=list[int]())
     orders = [[] if saved is None else saved or recorded for saved, recorded in pairs]
-    if only_if_recorded and not any(orders):
+    needs_none = all(e.find_unused_parameters and not has_an_unknown_hook(e) for e in state.ddps)
+    if only_if_recorded and not (any(orders) or needs_none):
         return False
     wrappers, restored = state.ddps, 0
     orders += [[]] * len(wrappers)
@@ -103,9 +104,10 @@ def restore(known: Known, state: State, only_if_recorded: bool, heeds_record: bo
         if ddp.find_unused_parameters:  # It never rebuilds its buckets.
             if ddp.gradient_as_bucket_view and any(each.grad is not None for each in weights):
                 _warm_up(ddp, [weights[place] for place in trained])
+            restored += 1
         elif sorted(order) == trained:
             _warm_up(ddp, [weights[place] for place in order])
-            restored += not ddp.gradient_as_bucket_view
+            restored += 1
     return 0 < restored == len(wrappers)
 
 
