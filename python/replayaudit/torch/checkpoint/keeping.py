@@ -37,7 +37,7 @@ from replayaudit.record.files import (
     same_place,
     stat_of,
 )
-from replayaudit.torch.checkpoint import foreign, moving, outage, ownership
+from replayaudit.torch.checkpoint import foreign, moving, outage, ownership, second_copies
 from replayaudit.torch.checkpoint.failures import persistently
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.history.step_log import StepLog
@@ -78,6 +78,22 @@ class Keeper:
         self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
         self._moved_at: dict[Path, tuple[int, int]] = {}
+        #: Where an earlier job may yet write. See second_copies.py. Without pins none would be kept.
+        self._at_risk = None if self._honour_pin and not self._report_only else set[str]()
+
+    def copy_if_at_risk(self, world: World, path: Path) -> None:
+        """All ranks call it for a checkpoint that has read back, just before they report it."""
+        if self._at_risk is None:  # From this report on, an earlier job begins no save.
+            look = partial(persistently, partial(second_copies.places_at_risk, world))
+            self._at_risk = set(foreign.as_rank_0_sees(world, look))
+        if str(path) in self._at_risk and (aside := self._agreed(world, path)).checkpoint.files:
+            if second_copies.make(world, path, Path(aside.checkpoint.path)):
+                self._report(aside, together=True, world=world)
+
+    def put_back(self, world: World, path: Path) -> None:
+        """All ranks call it if they find, after a save there, that the job has a successor."""
+        if (aside := self._agreed(world, path)).lineage.attempt > world.lineage.attempt:
+            second_copies.put_back(world, path, Path(aside.checkpoint.path))
 
     @property
     def newest(self) -> Path | None:
@@ -348,9 +364,10 @@ class Keeper:
     def _origin_aside(self, path: Path) -> Path:
         return path.parent / PREVIOUS / f"origin-{foreign.run_of(self._world)[:12]}" / path.name
 
-    def _report(self, report: Report, together: bool) -> None:
+    def _report(self, report: Report, together: bool, world: World | None = None) -> None:
         """Reports files whose digests two hosts have agreed on before."""
-        world, saved = replace(self._world, lineage=report.lineage), copy.copy(report.checkpoint)
+        world = replace(world or self._world, lineage=report.lineage)
+        saved = copy.copy(report.checkpoint)
         top = [each for each in report.checkpoint.files if "/" not in each.name]
         del saved.files[:]
         saved.files.extend(top[: checkpoint.MAX_SHARDS])

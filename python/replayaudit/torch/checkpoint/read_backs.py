@@ -5,6 +5,7 @@ training, if the framework allows it, and the next save waits for it. Any other 
 it returns, since the script then counts on it.
 """
 
+import contextlib
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -15,11 +16,13 @@ from torch.distributed.checkpoint.api import CheckpointException
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.background import Background
-from replayaudit.group.world import World
+from replayaudit.group.world import SupersededError, World
+from replayaudit.job import PeerLostError
 from replayaudit.torch.checkpoint import failures, foreign, outage
 from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
+from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.screen.held import Held
 
 
@@ -95,10 +98,16 @@ class ReadBacks:
     def _read_back(self, pending: Pending, world: World) -> list[int] | None:
         """Does all that a restart needs. Returns None if the save is right, or else suspects."""
         world, lineage = replace(world, lineage=pending.lineage), pending.lineage
-        world.stop_if_superseded()
+        try:
+            world.stop_if_superseded()
+        except SupersededError:
+            with contextlib.suppress(SetupError, PeerLostError):  # The second copy stands.
+                self._keeper.put_back(world, pending.path)
+            raise
         if lineage.grade == Grade.tainted:
             outage.forget(world)
-        if not foreign.certify(world, pending, self._framework.read, self._device):
+        how = self._framework.read, self._device, self._keeper.copy_if_at_risk
+        if not foreign.certify(world, pending, *how):
             self.note_unfinished(world, lineage, pending.path)
             return self._suspects(world, pending)
         world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
