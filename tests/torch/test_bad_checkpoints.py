@@ -1,8 +1,11 @@
 """A checkpoint that does not read back: who is suspected, and what is left to resume from."""
 
+import atexit
 import errno
 import json
 import os
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -16,8 +19,8 @@ from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.checkpoint import saving, shards
 from tests.support import framework_jobs
-from tests.support.open_bugs import StillOpenError, promise
 from tests.support.ranks import on_ranks
+from tests.torch.test_examples import TORCHRUN
 
 RANKS, STEPS = 3, 6
 
@@ -151,11 +154,54 @@ def test_a_job_stops_once_it_cannot_be_saved(
     assert train(tmp_path, service, trouble, troubled, **options) == outcome
 
 
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="Only `status` tells of it.")
-def test_a_job_whose_last_save_fails_does_not_end_well(tmp_path, service):
+def test_a_job_whose_last_save_fails_runs_on_to_the_end_of_its_script(tmp_path, service):
     ending, _, saved = train(tmp_path, service, "full at the end", [0, 1, 2])
-    assert saved == [*range(STEPS)]
-    promise(ending != "finished")
+    assert (ending, saved) == ("finished", [*range(STEPS)])
+
+
+def train_and_export(trouble, options):
+    """Rank 2 exports only once rank 0 has come to the end of its script."""
+    torch.use_deterministic_algorithms(True)
+    torch.distributed.init_process_group("gloo")
+    rank, model = torch.distributed.get_rank(), nn.parallel.DistributedDataParallel(nn.Linear(8, 8))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    audit = Audit(model, optimizer, folder="run", checkpoint_every=2, **options)
+    gradient = audit.gradient(lambda batch: model(batch).square().sum().backward())
+    for step in audit.steps(STEPS):
+        if step == 0:
+            TROUBLES[trouble]()
+        gradient(torch.full((4, 8), step + rank / 4))
+        optimizer.step()
+        optimizer.zero_grad()
+    atexit.register(Path(f"handler-{rank}").touch)
+    Path(f"ended-{rank}").touch()
+    if rank == 2:
+        while not Path("ended-0").exists():
+            time.sleep(0.05)
+        time.sleep(5)  # The launcher would kill it meanwhile, if rank 0 had exited.
+        Path("export").touch()
+
+
+@pytest.mark.parametrize(
+    ("trouble", "options", "code"),
+    [
+        ("full at the end", {}, 1),
+        ("full at the end", {"report_only": True}, 0),
+        ("full twice", {}, 0),
+    ],
+)
+def test_a_job_whose_last_save_fails_does_not_end_well(tmp_path, service, trouble, options, code):
+    (script := tmp_path / "train.py").write_text(
+        f"from {__name__} import train_and_export; train_and_export({trouble!r}, {options!r})"
+    )
+    env = os.environ | framework_jobs.Job(tmp_path, service, None).env
+    env["PYTHONPATH"] = str(framework_jobs.EXAMPLES.parent)
+    done = subprocess.run(
+        [*TORCHRUN, script], env=env, cwd=tmp_path, capture_output=True, text=True
+    )
+    assert done.returncode == code, done.stderr
+    assert ("the last checkpoint has failed" in done.stderr) == bool(code)
+    assert (tmp_path / "export").exists() and (tmp_path / "handler-0").exists()
 
 
 def test_the_folders_notes_cover_a_checkpoint_that_was_written_again(tmp_path, service):

@@ -97,7 +97,7 @@ def start_heartbeat(world: World) -> None:
     def beat() -> None:
         while True:
             time.sleep(HEARTBEAT_S)
-            if world.side_channel.closed:
+            if world.side_channel.closed or world.all_left:
                 return
             report(world, chips_counted=0)
             world.newly_named = admission.news_of_named(world)

@@ -6,9 +6,11 @@ either raises.
 """
 
 import contextlib
+import ctypes
 import functools
 import gc
 import inspect
+import logging
 import os
 import signal
 import socket
@@ -82,6 +84,31 @@ def _sockets_of(_pid: int) -> tuple[socket.socket, socket.socket]:
 def before_exit(function: Callable[[], None]) -> None:
     """Unlike with `atexit`, threads can still be started then, which an inquest needs."""
     threading._register_atexit(function)  # type: ignore[attr-defined]
+
+
+def fail_at_exit(all_end: Callable[[], object], why: str) -> None:
+    """Lets the script run to its end on all ranks. Then one that has a `why` exits with 1.
+
+    A launcher would kill the others at once. The C library sets the code, as Python cannot without
+    skipping its own handlers, such as those that flush a script's logs.
+    """
+    pid = os.getpid()
+
+    def end() -> None:
+        if os.getpid() != pid:
+            return
+        if not hasattr(sys, "last_value"):  # The others may be waiting for this rank to die.
+            all_end()
+        if why:
+            logging.getLogger("replayaudit").error(why)
+            libc = ctypes.CDLL(None)
+            libc.__cxa_atexit(libc._exit, ctypes.c_void_p(1), None)
+            libc.__cxa_atexit(libc.fflush, None, None)
+
+    try:
+        before_exit(end)
+    except RuntimeError:  # The script has ended already.
+        end()
 
 
 def is_by_an_error() -> bool:

@@ -71,6 +71,10 @@ class Failures:
             note = f"{file} does not hold the state that the ranks verified; no step is spoilt"
             self._pool.close(CaseFile(work=work, suspects=chips, note=note))
 
+    @property
+    def last_has_failed(self) -> bool:
+        return bool(self._steps)
+
     def reason_to_stop(self) -> Finding | None:
         if len(self._steps) < (MAX_FAILED_WITH_SUSPECT if self._suspects else MAX_FAILED):
             return None
