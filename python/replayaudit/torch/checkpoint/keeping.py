@@ -78,7 +78,7 @@ class Keeper:
         self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
         self._moved_at: dict[Path, tuple[int, int]] = {}
-        #: Where an earlier job may yet write. See second_copies.py. Without pins none would be kept.
+        #: Where an earlier job may yet write, once known. Without pins no copy would be kept.
         self._at_risk = None if self._honour_pin and not self._report_only else set[str]()
 
     def copy_if_at_risk(self, world: World, path: Path) -> None:
@@ -86,9 +86,9 @@ class Keeper:
         if self._at_risk is None:  # From this report on, an earlier job begins no save.
             look = partial(persistently, partial(second_copies.places_at_risk, world))
             self._at_risk = set(foreign.as_rank_0_sees(world, look))
-        if str(path) in self._at_risk and (aside := self._agreed(world, path)).checkpoint.files:
-            if second_copies.make(world, path, Path(aside.checkpoint.path)):
-                self._report(aside, together=True, world=world)
+        aside = self._agreed(world, path) if str(path) in self._at_risk else Report()
+        if aside.checkpoint.files and second_copies.make(world, path, Path(aside.checkpoint.path)):
+            self._report(aside, together=True, world=world)
 
     def put_back(self, world: World, path: Path) -> None:
         """All ranks call it if they find, after a save there, that the job has a successor."""

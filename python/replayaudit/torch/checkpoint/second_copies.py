@@ -60,7 +60,8 @@ def make(world: World, path: Path, kept: Path) -> bool:
         make_folder(notes := ownership.sidecar_folder(draft))
         copy_file(ownership.sidecar_folder(path) / checkpoint.MANIFEST, notes / checkpoint.MANIFEST)
         draft.parent.rename(kept.parent)
-        sync_folder(kept.parents[1]), sync_folder(path.parent)
+        sync_folder(kept.parents[1])
+        sync_folder(path.parent)
 
     clear = partial(delete_folder, draft.parent)
     is_made = (
