@@ -26,14 +26,15 @@ _DIGEST_BYTES = 16
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
     """Checks with a tally that all ranks agree on what was saved, and reports it."""
-    world.stop_if_superseded()
-    _note_trained(world)
     own_path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
     failed = not all(file.matches for file in saved.files)
-    if world.rank == 0 and failed and saved.path == str(own_path):
-        checkpoint.mark_failed(own_path)
+    if not (is_superseded := world.sees_successor()):
+        _note_trained(world)
+        if world.rank == 0 and failed and saved.path == str(own_path):
+            checkpoint.mark_failed(own_path)
     view = draw(world.lineage.SerializeToString(), saved.SerializeToString())
-    sums = world.tally.take(chips=1, checkpoint=view)
+    sums = world.tally.take(chips=1, checkpoint=view, superseded=is_superseded)
+    world.stop_if(sums["superseded"])
     if not world.tally.unanimous(sums["checkpoint"], view):
         raise PeerLostError("the workers disagree about what they saved")
     mine, peers = _report_of(world, sums["chips"], saved), list[str]()

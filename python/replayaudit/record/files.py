@@ -136,7 +136,7 @@ def writing(
     path: Path, sync: bool = True, replace: bool = True, mode: int = 0o666
 ) -> Iterator[BinaryIO]:
     """For a large file. It appears only if the context ends without an error."""
-    draft = path.with_name(f"{path.stem}.{os.urandom(4).hex()}.tmp")
+    draft, is_gone = path.with_name(f"{path.stem}.{os.urandom(4).hex()}.tmp"), False
     try:
         with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file
@@ -144,8 +144,10 @@ def writing(
                 file.flush()
                 os.fsync(file.fileno())
         (os.replace if replace else _move_to_new)(draft, path)
+        is_gone = replace
     finally:
-        draft.unlink(missing_ok=True)
+        if not is_gone:  # On shared storage, even a vain try queues for the folder's lock.
+            draft.unlink(missing_ok=True)
     if sync:
         sync_folder(path.parent)
 

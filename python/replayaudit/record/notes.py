@@ -5,6 +5,7 @@ were made. So whatever outlasts a job and counts on earlier notes, as a checkpoi
 `settle` first. A record of a verdict is no such note: its caller syncs it.
 """
 
+import contextlib
 import logging
 import os
 import threading
@@ -19,6 +20,8 @@ from replayaudit.record.files import make_folder, write_file
 MAX_NOTES = 256
 #: How long a job that ends waits for its notes.
 END_WAIT_S = 30.0
+#: On shared storage, a folder that another host has just made may not show at once.
+_TRIES = 4
 
 log = logging.getLogger("replayaudit")
 
@@ -86,11 +89,12 @@ def put_file(path: Path, contents: bytes, loss: str, sync: bool = True) -> None:
     """Like `put`, for a whole file. Its folder is made if need be."""
 
     def write() -> None:
-        try:
-            write_file(path, contents, sync=sync)
-        except FileNotFoundError:
-            make_folder(path.parent, parents=True)
-            write_file(path, contents, sync=sync)
+        for _ in range(_TRIES - 1):
+            with contextlib.suppress(OSError):
+                return write_file(path, contents, sync=sync)
+            with contextlib.suppress(OSError):
+                make_folder(path.parent, parents=True)
+        write_file(path, contents, sync=sync)
 
     put(path, write, loss)
 

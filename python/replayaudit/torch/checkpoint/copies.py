@@ -8,7 +8,7 @@ flat buffer, every rank writes what it holds under `rank.N.NAME`.
 
 import functools
 import json
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,12 +35,16 @@ class Chunk(NamedTuple):
 
 
 class Plan(NamedTuple):
-    """Who writes what."""
+    """Who writes what. It is the same on every rank."""
 
     #: The dtype and shape of each tensor whose copies are all equal, across the whole job.
     shared: dict[str, tuple[str, list[int]]]
-    #: For each of this rank's tensors, the rank that writes it.
-    writers: dict[str, int]
+    #: For each of those, the first rank of the copy that is written.
+    first_ranks: dict[str, int]
+
+    def writer_of(self, name: str, chunk: Chunk, rank: int) -> int:
+        """The rank that writes a chunk which `rank` holds."""
+        return rank - chunk.first_rank + self.first_ranks.get(name, chunk.first_rank)
 
 
 def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
@@ -69,9 +73,12 @@ def plan_writers(
     chunks: dict[str, Chunk],
     dtypes: dict[str, str],
     fingerprints: dict[str, int],
-    avoided: Collection[int] = (),
-) -> Plan:
+    avoided: Collection[int],
+    then: Callable[[Plan], object],
+) -> None:
     """Finds the tensors whose copies are all equal, and picks their writers. All ranks call it.
+
+    The next round gives the plan to `then`.
 
     For a tensor that is not in `fingerprints`, any copy will do. A copy whose first rank is
     `avoided` is chosen only if all are.
@@ -103,20 +110,19 @@ def plan_writers(
         sums = value, value * weight % PRIME, first, first * weight
         table.append((*sums, priority * _MAX_RANKS + chunk.first_rank))
     kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}
-    header, totals = _decode(
-        side_channel.all_reduce(_encode(kinds, np.array(table, np.int64)), _merge)
-    )
+    mine = _encode(kinds, np.array(table, np.int64))
+    side_channel.shared.later(mine, _merge, lambda merged: then(_plan_from(*_decode(merged))))
 
-    shared, writers = {}, dict.fromkeys(chunks, rank)
+
+def _plan_from(header: bytes, totals: Array) -> Plan:
+    plan = Plan({}, {})
     for (name, (dtype, shape)), row in zip(
         json.loads(header).items(), totals.tolist(), strict=True
     ):
         values, weighted_values, count, weights, priority = row
         if (values * weights - weighted_values * count) % PRIME == 0:
-            shared[name] = dtype, shape
-            if name in chunks:
-                writers[name] = rank - chunks[name].first_rank + priority % _MAX_RANKS
-    return Plan(shared, writers)
+            plan.shared[name], plan.first_ranks[name] = (dtype, shape), priority % _MAX_RANKS
+    return plan
 
 
 def _merge(messages: list[bytes]) -> bytes:

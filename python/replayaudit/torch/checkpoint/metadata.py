@@ -108,7 +108,7 @@ def write(folder: Path, slots: Slots, channel: SideChannel, mine: bytes) -> None
 
     A file system lets the writers of one file in by turns, so one rank writes for each block.
     """
-    block = b"".join(from_block(channel, slots.fill(channel.rank, mine)))
+    block = from_block(channel, slots.fill(channel.rank, mine))
 
     def write_block() -> None:
         with open(folder / NAME, "r+b") as file:

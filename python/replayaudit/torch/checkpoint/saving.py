@@ -26,7 +26,7 @@ from replayaudit.group import reporting
 from replayaudit.group.shared_rounds import going_ahead, let_others_follow
 from replayaudit.group.world import World
 from replayaudit.job import PRIME
-from replayaudit.record import checkpoint
+from replayaudit.record import checkpoint, notes
 from replayaudit.record.files import (
     delete_file,
     make_folder,
@@ -43,7 +43,7 @@ from replayaudit.torch.checkpoint.ownership import lineage_in
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.preflight import SetupError, refuse
+from replayaudit.torch.preflight import SetupError, refuse, refuse_later
 from replayaudit.torch.state import formats
 from replayaudit.torch.state.objects import whole_fingerprint
 from replayaudit.torch.state.training import TRIES, SmallState, State, resolved
@@ -98,20 +98,32 @@ def snapshot(
     small_state: SmallState,
     suspects: Collection[int] = (),
     memory: staging.Staging | None = None,
+    guess: copies.Plan | None = None,
 ) -> Snapshot:
     """Shares out the writing, and copies the shares into `memory` if they fit. All ranks call it.
 
     `state_fingerprints` are those of `state.tensors()` that the ranks voted on, and `small_state`
     is `state.small_state()` as of then. The ranks in `suspects` write only what no other holds.
+    If the plan is the `guess`, which all ranks give alike, it takes one round and not two.
     """
-    plan, live, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
-    records, tensors = zip(*live, strict=True)
-    if memory and not world.tally.take(short=not memory.reserve(tensors))["short"]:
-        staged = list(zip(records, memory.copy(tensors), strict=True))
-        return Snapshot(plan, staged, faithful, state.device, is_staged=True)
+    held, plans = _Held.of(state, state_fingerprints, small_state, world.rank), list[copies.Plan]()
+    avoided = {each.first_rank for each in held.chunks.values() if world.rank in suspects}
+    avoided = set(failures.gather(world, avoided)) if suspects else avoided
+    dtypes = {name: str(tensor.dtype) for name, tensor in held.tensors.items()}
+    channel = world.side_channel
+    copies.plan_writers(channel, held.chunks, dtypes, held.fingerprints, avoided, plans.append)
+    share = _share_out(world, state, held, guess, memory) if guess else None
+    channel.shared.settle()
+    if not share or share.plan != plans[0]:
+        if share and memory:
+            memory.release()
+        share = _share_out(world, state, held, plans[0], memory)
+    if memory and share.is_staged:
+        records, tensors = zip(*share.tensors, strict=True)
+        return share._replace(tensors=list(zip(records, memory.copy(tensors), strict=True)))
     if memory:
         memory.release()
-    return Snapshot(plan, live, faithful, state.device, is_staged=False)
+    return share
 
 
 def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
@@ -221,51 +233,61 @@ def _read_small_state(path: Path, rank: int) -> bytes:
     return blob.numpy().tobytes()
 
 
-def _plan(
-    world: World,
-    state: State,
-    state_fingerprints: list[Fingerprint],
-    small_state: SmallState,
-    suspects: Collection[int],
-) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
-    """Returns the plan, what this rank is to write, and whether its `small_state` survived
-    pickling.
-    """
-    tensors = state.tensors()
-    fingerprints = {
-        name: int(each)
-        for name, each in zip(tensors, resolved(list(state_fingerprints)), strict=True)
-    }
-    # Each rank's own buffers are in its `small_state`. One copy is also stored under the usual
-    # names, for users who load only the model.
-    buffers = {
-        name: buffer
-        for name, buffer in state.buffers().items()
-        if name in small_state["buffers"]
-        and small_state["buffers"][name].shape == local(buffer).shape
-        if buffer.layout == torch.strided
-    }
-    chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, world.rank)
-    tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
-    dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
-    avoided = {each.first_rank for each in chunks.values() if world.rank in suspects}
-    avoided = set(failures.gather(world, avoided)) if suspects else avoided
-    plan = copies.plan_writers(world.side_channel, chunks, dtypes, fingerprints, avoided)
+class _Held(NamedTuple):
+    """All that a rank holds of a checkpoint."""
 
-    sources = {
-        name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in fingerprints
-    }
+    tensors: dict[str, Tensor]
+    chunks: dict[str, copies.Chunk]
+    #: Of those that the ranks have voted on.
+    fingerprints: dict[str, int]
+    small_state: SmallState
+
+    @classmethod
+    def of(
+        cls, state: State, voted: list[Fingerprint], small_state: SmallState, rank: int
+    ) -> "_Held":
+        tensors = state.tensors()
+        fingerprints = dict(zip(tensors, map(int, resolved(list(voted))), strict=True))
+        # Each rank's own buffers are in its `small_state`. One copy is also stored under the usual
+        # names, for users who load only the model.
+        buffers = {
+            name: buffer
+            for name, buffer in state.buffers().items()
+            if name in small_state["buffers"]
+            and small_state["buffers"][name].shape == local(buffer).shape
+            if buffer.layout == torch.strided
+        }
+        chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, rank)
+        tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
+        return cls(tensors, chunks, fingerprints, small_state)
+
+
+def _share_out(
+    world: World, state: State, held: _Held, plan: copies.Plan, memory: staging.Staging | None
+) -> Snapshot:
+    """Gives what this rank is to write. It `is_staged` if all ranks have reserved room for theirs.
+
+    All ranks call it. Raises SetupError if a restart could not load that.
+    """
+    chunks, fingerprints = held.chunks, held.fingerprints
+    writers = {name: plan.writer_of(name, chunk, world.rank) for name, chunk in chunks.items()}
+    sources = {n: (writers[n], n in plan.shared, *chunks[n][:2]) for n in fingerprints}
     mine = []
-    for name, tensor in tensors.items():
-        if plan.writers[name] == world.rank and (part := local(tensor)).numel():
+    for name, tensor in held.tensors.items():
+        if writers[name] == world.rank and (part := local(tensor)).numel():
             verified = fingerprints[name] if name in fingerprints else _steady_fingerprint(part)
             record = _own_record(f"rank.{world.rank}.{name}", part, verified)
             if name in plan.shared:
                 record = record._replace(key=name, offsets=chunks[name].offsets)
             mine.append((record, part))
     # Last, so that it also checks the copies of the buffers that were fingerprinted above.
-    blob, faithful = _pack(world, state, small_state, sources)
-    return plan, [(_own_record(f"rank.{world.rank}", blob), blob), *mine], faithful
+    blob, faithful, problem = _pack(state, held.small_state, sources)
+    mine.insert(0, (_own_record(f"rank.{world.rank}", blob), blob))
+    refuse_later(world, problem)
+    is_short = not (memory and memory.reserve([tensor for _, tensor in mine]))
+    is_staged = not world.tally.take(short=is_short)["short"]
+    world.side_channel.shared.settle()
+    return Snapshot(plan, mine, faithful, state.device, is_staged)
 
 
 def _own_record(key: str, tensor: Tensor, verified: int | None = None) -> Record:
@@ -280,12 +302,9 @@ def _steady_fingerprint(tensor: Tensor) -> int:
 
 
 def _pack(
-    world: World, state: State, small_state: SmallState, sources: dict[str, Any]
-) -> tuple[Tensor, bool]:
-    """Pickles `small_state`, and returns whether it reads back as it was. All ranks call it.
-
-    Raises SetupError if a restart could not load it at all.
-    """
+    state: State, small_state: SmallState, sources: dict[str, Any]
+) -> tuple[Tensor, bool, str]:
+    """Pickles `small_state`. Also returns whether it reads back as it was, and why not at all."""
     blob, problem, faithful = io.BytesIO(), "", False
     try:
         torch.save([dict(small_state), json.dumps(sources), state.layout(small_state)], blob)
@@ -296,8 +315,8 @@ def _pack(
             "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
             f"and plain values, or call torch.serialization.add_safe_globals. {error}"
         )
-    refuse(world, problem)
-    return torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8), faithful
+    pickled = bytearray(blob.getvalue() or b"?")
+    return torch.frombuffer(pickled, dtype=torch.uint8), faithful, problem
 
 
 def _unpack(blob: bytes, device: torch.device) -> Any:
@@ -327,13 +346,15 @@ def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSErr
     with _warn_if_unwritable(path, errors):
         entries, digest, size_bytes = persistently(write_shard)
 
-    slot_bytes = metadata.slot_bytes(entries)
+    notes.settle()  # A restart or a proof from this checkpoint counts on them, and on its step log.
+    slot_bytes, widest = metadata.slot_bytes(entries), list[bytes]()
     first_bytes, other_bytes = (0, slot_bytes) if rank else (slot_bytes, 0)
+    world.side_channel.shared.later(b"%020d" % other_bytes, max, widest.append)
     sums = world.tally.take(
         digests=draw(rank, digest) * share.faithful, size=size_bytes, first=first_bytes
     )
-    other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
-    slots = Slots(world.group.size, sums["first"], other_bytes)
+    world.side_channel.shared.settle()
+    slots = Slots(world.group.size, sums["first"], int(widest[0]))
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
     whose = {"key": world.key.hex(), "run_name": world.spool.run, **share.facts}
     manifest = checkpoint.manifest_text(
@@ -382,7 +403,6 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
     except (*_UNREADABLE, *_SHORT) as error:
         log.warning("cannot read back rank %d's part of %s: %s", writer, path, error)
 
-    complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
     small = facts["ranks"] <= checkpoint.MAX_SHARDS
     small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_HASHED_BYTES
     files = [shard, *wrong] if small or not shard.matches else wrong
@@ -390,13 +410,17 @@ def _read_back(world: World, share: Snapshot, path: Path, manifest: bytes) -> li
         if small:
             files.append(_hashed(path / metadata.NAME))
         files.append(_hashed(path / checkpoint.MANIFEST))
-        files[-1].matches = complete and files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
+        files[-1].matches = files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
     for each in files:
         each.writer_host, each.reader_host = world.roster.chips[writer].host, world.chip.host
-    listed = world.side_channel.all_reduce(
-        Checkpoint(files=files).SerializeToString(), _merge_files
-    )
-    return list(Checkpoint.FromString(listed).files)
+    merged, shared = list[bytes](), world.side_channel.shared
+    shared.later(Checkpoint(files=files).SerializeToString(), _merge_files, merged.append)
+    complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
+    shared.settle()
+    listed = Checkpoint.FromString(merged[0])
+    for each in listed.files:
+        each.matches &= complete or each.name != checkpoint.MANIFEST
+    return list(Checkpoint.FromString(_merge_files([listed.SerializeToString()])).files)
 
 
 def _scan(path: Path, device: torch.device) -> tuple[shards.Checked, list[Record]]:

@@ -12,7 +12,8 @@ import json
 import logging
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from statistics import mode
 from typing import Any
 
@@ -115,26 +116,44 @@ class SharedValues:
 
         If all is well that is `("", [])`. `framework` is what a framework's checkpoint will hold.
         """
+        disputes: list[Callable[[], tuple[str, list[Chip]]]] = []
+        self.vote_later(small_state, framework or {}, disputes.append)
+        self._world.side_channel.shared.settle()
+        return disputes[0]() if disputes else ("", [])
+
+    def vote_later(
+        self,
+        small_state: Mapping[str, Any],
+        framework: Mapping[str, Any],
+        if_disputed: Callable[[Callable[[], tuple[str, list[Chip]]]], object],
+    ) -> None:
+        """Votes with the next round. If a value differs, `if_disputed` gets the rest of `vote`."""
         if self._world.lineage.grade == Grade.tainted:  # They may differ for good.
-            return "", []
-        values = self._candidates(small_state, framework or {})
+            return
+        values = self._candidates(small_state, framework)
         keys = {f"{self._stage} {name}": name for name in values}
         mine = {key: fingerprint_of(values[name]) for key, name in keys.items()}
-        agreed = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), agree))
-        for key, name in keys.items():
-            if agreed[key] != DIFFERS and self._first.setdefault(name, mine[key]) != mine[key]:
-                self._shared.add(name)
-            elif agreed[key] == DIFFERS and name not in self._shared:
-                self._own.add(name)
-        if DIFFERS not in agreed.values():
-            return "", []
-        averages = self._averaged_weights()
-        disputed = {
-            key: (_steady_fingerprint(values[name]), self._is_declared(name) or name in averages)
-            for key, name in keys.items()
-            if agreed[key] == DIFFERS and name in self._shared
-        }
-        return self._find_dissent(disputed)
+
+        def count(merged: bytes) -> None:
+            agreed = json.loads(merged)
+            for key, name in keys.items():
+                if agreed[key] != DIFFERS and self._first.setdefault(name, mine[key]) != mine[key]:
+                    self._shared.add(name)
+                elif agreed[key] == DIFFERS and name not in self._shared:
+                    self._own.add(name)
+            if DIFFERS in agreed.values():
+                if_disputed(partial(look_into, agreed))
+
+        def look_into(agreed: dict[str, int]) -> tuple[str, list[Chip]]:
+            averages = self._averaged_weights()
+            disputed = {
+                key: (_steady_fingerprint(values[n]), self._is_declared(n) or n in averages)
+                for key, n in keys.items()
+                if agreed[key] == DIFFERS and n in self._shared
+            }
+            return self._find_dissent(disputed)
+
+        self._world.side_channel.shared.later(json.dumps(mine).encode(), agree, count)
 
     def _find_dissent(self, mine: dict[str, tuple[int, bool]]) -> tuple[str, list[Chip]]:
         """Gathers all ranks' fingerprints of the disputed values, which few jobs ever need."""

@@ -7,7 +7,6 @@ each. ../verify reads them, and old_logs.py packs or deletes the old ones.
 """
 
 import contextlib
-import logging
 import re
 import shlex
 from collections.abc import Container, Iterable, Iterator
@@ -21,8 +20,8 @@ from google.protobuf import json_format
 from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.group.patterns import BLOCK_RANKS, from_block
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint
-from replayaudit.record.files import files_in, make_folder, write_file
+from replayaudit.record import checkpoint, notes
+from replayaudit.record.files import files_in
 from replayaudit.record.screening import RACY
 from replayaudit.torch.capture.claim import StepClaim
 from replayaudit.torch.history import claim_summary, packs
@@ -39,11 +38,7 @@ NO_PROOF = "no proof can pass, since the job's backward pass is not deterministi
 MAX_LINKS = 100_000
 #: How many logs are read for a sentence of advice, while the stopped job waits.
 MAX_ADVISED = 16
-#: On shared storage, a folder that another host has just made may not show at once.
-_TRIES = 3
 _FILE = r"(?:from-)?(\d+)\.jsonl?"
-
-log = logging.getLogger("replayaudit")
 
 
 class _LostError(ValueError):
@@ -118,8 +113,6 @@ class StepLog:
     began_at_a_copy: bool = False
     #: Whether it stands in for one that is lost. Its entries then have only their attempts.
     is_lost: bool = False
-    #: The earlier logs that could not be written yet. Every later proof needs them.
-    unwritten: dict[Path, bytes] = field(default_factory=dict)
 
     def add(self, entry: Entry) -> None:
         last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
@@ -128,7 +121,7 @@ class StepLog:
         )
 
     def write(self, world: World, name: str, small_state: int) -> None:
-        """All ranks call it."""
+        """Queues it as a note. All ranks call it, and then settle their notes and take a round."""
         text = checkpoint.manifest_text(
             world.lineage,
             previous=self.previous,
@@ -150,27 +143,12 @@ class StepLog:
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         logs, channel = world.folder.path / "trails" / name, world.side_channel
-        if channel.size <= BLOCK_RANKS:
-            self.unwritten[logs / f"{world.rank}.json"] = text
-        else:
-            lines = from_block(channel, text.replace(b"\n", b"") + b"\n", BLOCK_RANKS)
-            channel.barrier()
-            if lines:
-                self.unwritten[_block_of(logs, world.rank)] = b"".join(lines)
-        self.write_the_rest()
-
-    def write_the_rest(self) -> None:
-        for tries_left in reversed(range(_TRIES)):
-            try:
-                for path, text in list(self.unwritten.items()):
-                    make_folder(path.parent, parents=True)
-                    write_file(path, text)
-                    del self.unwritten[path]
-            except OSError as error:
-                if not tries_left:
-                    log.warning(
-                        "no later step can be verified until %s is written: %s", path, error
-                    )
+        path = logs / f"{world.rank}.json"
+        if channel.size > BLOCK_RANKS:
+            path = _block_of(logs, world.rank)
+            text = from_block(channel, text.replace(b"\n", b"") + b"\n", BLOCK_RANKS)
+        if text:
+            notes.put_file(path, text, f"no later step can be verified without {path}")
 
     @classmethod
     def read(cls, folder: Path, name: str, rank: int) -> "StepLog":

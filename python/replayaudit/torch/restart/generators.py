@@ -102,6 +102,7 @@ class Generators:
         """Notes the state at a save, in case the job ends before its next step."""
         self._saves[name] = self._state.rng_state()
         self._write(name, None)
+        notes.settle()
 
     def begin_step(self) -> None:
         """The script may have drawn since the save, as for an epoch's iterator."""
