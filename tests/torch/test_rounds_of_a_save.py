@@ -11,8 +11,8 @@ from tests.torch.saving_jobs import Loop
 
 
 def count_rounds(rank, coordinator, root, address):
-    """Gives those that training waits for in each save, and those from there to its report."""
-    loop, waited, reported = Loop(rank, coordinator, root, address, ranks=4), [], []
+    """Gives those of each save and the step after it, and those from a save to its report."""
+    loop, waited, reported = Loop(rank, coordinator, root, address, ranks=4), {}, []
 
     def report(spool, mine, *more, real=Spool.report, **options):
         if background.is_current() and mine.HasField("checkpoint"):
@@ -20,14 +20,15 @@ def count_rounds(rank, coordinator, root, address):
         real(spool, mine, *more, **options)
 
     def save(step):
-        nonlocal began
+        nonlocal began, last
         loop.await_save()
         began, before = lane.rounds, channel.rounds
         real_save(step)
-        waited.extend([channel.rounds - before] * (step % 4 == 0))
+        waited[step] = channel.rounds - before, before - last
+        last = channel.rounds
 
-    Spool.report, began = report, 0
-    for done in loop.steps(13):
+    Spool.report, began, last = report, 0, 0
+    for done in loop.steps(14):
         if done == 0:
             channel, lane = (
                 loop.audit._world.side_channel,
@@ -35,12 +36,12 @@ def count_rounds(rank, coordinator, root, address):
             )
             real_save, loop.audit._checkpoint_if_due = loop.audit._checkpoint_if_due, save
             loop.audit._stepper._parts.gradients._is_drawn = lambda step: step == 1
-    return waited, reported
+    return [(waited[n][0], waited[n + 1][1]) for n in (4, 8, 12)], reported
 
 
 def test_training_waits_for_two_rounds_of_a_save_and_its_report_for_five(tmp_path, service):
     first = on_ranks(4, count_rounds, tmp_path, service.address)[0]
-    assert first == ([3, 2, 2], [5, 5, 5])
+    assert first == ([(3, 1), (2, 1), (2, 1)], [5, 5, 5])
 
 
 @pytest.mark.parametrize(("size", "block"), [(1, 64), (200, 64), (7, 2), (31, 10)])

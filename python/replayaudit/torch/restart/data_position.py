@@ -35,7 +35,7 @@ class DataPosition:
     def __init__(self, world: World, settings: TorchSettings, resumed: str) -> None:
         self._world, self._settings, self._resumed = world, settings, original_of(resumed)
         self._first_step = world.step
-        #: The names whose notes `check` has dealt with.
+        #: The names whose notes are dealt with.
         self._noted = set[str]()
         #: On rank 0: why the first batch is wrong, though no note may show it.
         self.skips = ""
@@ -59,18 +59,26 @@ class DataPosition:
 
     def record(self, gradient: Gradient, last_checkpoint: str) -> None:
         """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
+        if names := self._take_due(gradient, last_checkpoint):
+            self._ask(gradient, partial(self._write, names))
+
+    def record_later(self, gradient: Gradient, last_checkpoint: str) -> None:
+        """The same, with the next round. Only a rescue's checkpoint is then left to `record`."""
+        if names := self._take_due(gradient, last_checkpoint):
+            channel, answer = self._world.side_channel, _on_bytes(partial(self._write, names))
+            merge = b"".join if channel.rank else lambda items: answer(b"".join(items))
+            channel.shared.later(_item(gradient), merge, bool)
+
+    def _take_due(self, gradient: Gradient, last_checkpoint: str) -> set[str]:
         names = {"start"} if gradient.step == 1 else set()
         if (last := original_of(last_checkpoint)).endswith(f"-step-{gradient.step - 1}"):
             names.add(last)
-        if (names := names - self._noted) and not self._settings.verify:
-            self._ask(gradient, partial(self._write, names))
+        names = set() if self._settings.verify else names - self._noted
+        self._noted |= names
+        return names
 
     def _ask(self, gradient: Gradient, answer: Callable[[list[int]], str]) -> str:
-        mine = b"%d " % combine(resolved(gradient.fingerprints))
-        said = ask_rank_0(
-            self._world.side_channel, mine, lambda all_: answer([*map(int, all_.split())]).encode()
-        )
-        return said.decode()
+        return ask_rank_0(self._world.side_channel, _item(gradient), _on_bytes(answer)).decode()
 
     def _compare(self, gradient: Gradient, batches: list[int]) -> str:
         """On rank 0: why the job must not go on, or "". If it may, its batches are noted."""
@@ -134,3 +142,11 @@ class DataPosition:
 
     def _path(self, name: str, rank: int) -> Path:
         return self._world.folder.path / "batches" / name / str(rank)
+
+
+def _item(gradient: Gradient) -> bytes:
+    return b"%d " % combine(resolved(gradient.fingerprints))
+
+
+def _on_bytes(answer: Callable[[list[int]], str]) -> Callable[[bytes], bytes]:
+    return lambda items: answer([*map(int, items.split())]).encode()
