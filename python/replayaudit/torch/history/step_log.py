@@ -120,8 +120,8 @@ class StepLog:
             replace(entry, recomputation=None) if entry.recomputation == last else entry
         )
 
-    def write(self, world: World, name: str, small_state: int) -> None:
-        """Queues it as a note. All ranks call it, and then settle their notes and take a round."""
+    def write(self, world: World, name: str, small_state: int, waits: bool = True) -> None:
+        """All ranks call it, and then take a round. Unless it `waits`, settle the notes first."""
         text = checkpoint.manifest_text(
             world.lineage,
             previous=self.previous,
@@ -149,6 +149,8 @@ class StepLog:
             text = from_block(channel, text.replace(b"\n", b"") + b"\n", BLOCK_RANKS)
         if text:
             notes.put_file(path, text, f"no later step can be verified without {path}")
+        if waits:
+            notes.settle()
 
     @classmethod
     def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
