@@ -31,7 +31,8 @@ from replayaudit.replayer_pb2 import ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
 from replayaudit.torch.history import log_files
 from replayaudit.torch.history.between_steps import KEY, Work
-from replayaudit.torch.history.log_files import STRETCH_STEPS, Folder, Frame
+from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame
+from replayaudit.torch.history.log_reader import Folder
 from replayaudit.torch.history.log_writer import LogWriter
 from replayaudit.torch.kernels import parcel
 from replayaudit.torch.kernels.fingerprint import combine, fingerprints

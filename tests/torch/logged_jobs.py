@@ -14,7 +14,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 
 from replayaudit.record.files import files_in, make_folder, read_file, write_file
-from replayaudit.torch.history.log_files import BlockLog, Folder, RankLog
+from replayaudit.torch.history.log_reader import BlockLog, Folder, RankLog
 from replayaudit.torch.internals import local
 from replayaudit.torch.lookback.posing import pose
 from tests.support.ranks import on_ranks

@@ -9,7 +9,8 @@ import pytest
 
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.torch.history import blocks, log_files, log_writer
-from replayaudit.torch.history.log_files import BlockLog, Folder, Frame, LogError, RankLog
+from replayaudit.torch.history.log_files import Frame, LogError
+from replayaudit.torch.history.log_reader import STEP, BlockLog, Folder, RankLog
 from tests.torch.logged_jobs import findings, job, reader_of, replay
 from tests.torch.small_jobs import NOW, run
 from tests.torch.test_replay_log import log, noise
@@ -91,7 +92,7 @@ def test_a_rank_that_lags_by_several_files_loses_no_step(tmp_path, block_in, mon
     write(writers[:2], steps)
     write(writers[2:], steps)
     close(writers)
-    assert len(list(tmp_path.glob("*/*"))) == 3
+    assert len(list(tmp_path.glob("*/*.log"))) == 3
     assert readable(tmp_path, steps) == [list(steps)] * 3
 
 
@@ -114,7 +115,7 @@ def test_every_rank_is_whole_in_the_oldest_file_that_is_left(tmp_path, block_in,
 def test_a_late_stretch_is_found_without_reading_the_earlier_ones(tmp_path, block_in):
     write(writers := block_in(tmp_path), range(1, 101))
     close(writers)
-    [path] = tmp_path.glob("*/*")
+    [path] = tmp_path.glob("*/*.log")
     data, start = bytearray(path.read_bytes()), 1000
     data[start : len(data) // 2] = bytes(len(data) // 2 - start)
     path.write_bytes(data)
@@ -124,9 +125,9 @@ def test_a_late_stretch_is_found_without_reading_the_earlier_ones(tmp_path, bloc
 def test_no_flipped_bit_gives_a_rank_another_frame(tmp_path, block_in):
     write(writers := block_in(tmp_path), [1], 8)
     close(writers)
-    [path] = tmp_path.glob("*/*")
-    data, at = path.read_bytes(), reader_of(tmp_path, b"key", "1-a", 1, BLOCK)._own(1)[2]
-    for bit in range(72 * 8):
+    [path] = tmp_path.glob("*/*.log")
+    data, at = path.read_bytes(), reader_of(tmp_path, b"key", "1-a", 1, BLOCK)._first(1, STEP)[2]
+    for bit in range(80 * 8):
         (spoilt := bytearray(data))[at - 1 - bit // 8] ^= 1 << bit % 8
         path.write_bytes(spoilt)
         assert readable(tmp_path, [1])[1] == []
@@ -178,7 +179,7 @@ def test_only_those_who_know_the_secret_can_add_to_a_block(tmp_path, block_in):
 def test_a_job_makes_a_file_for_each_block_and_any_rank_is_replayed(tmp_path, rank):
     faults = [(f"h{rank}", "aten::tanh_backward", 35)]
     ending = run(tmp_path, job, "fsdp", 36, faults, ranks=5)
-    files = sorted(each.parent.name for each in ending.folder.glob("replay-log/*/*"))
+    files = sorted(each.parent.name for each in ending.folder.glob("replay-log/*/*.log"))
     assert (ending.error, files) == ("", ["rank-0", "rank-2", "rank-4"])
     found = findings(
         replay(tmp_path, "fsdp", 36, rank=rank, ranks=5, stretches=[(1, 32, 36), (1, 28, 32)])

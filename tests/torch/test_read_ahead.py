@@ -4,7 +4,8 @@ import threading
 
 import pytest
 
-from replayaudit.torch.history.log_files import Folder, LogError
+from replayaudit.torch.history.log_files import LogError
+from replayaudit.torch.history.log_reader import Folder
 from replayaudit.torch.lookback.read_ahead import READERS, ReadAhead, Readers
 
 

@@ -14,9 +14,10 @@ from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
+from replayaudit.torch.history.log_reader import STEP, BlockLog, Folder
 from tests.support import like_nccl
 from tests.support.open_bugs import StillOpenError, promise
-from tests.torch.logged_jobs import findings, reader_of, replay, spoil
+from tests.torch.logged_jobs import findings, replay, spoil
 from tests.torch.small_jobs import DDP, NOW, run
 
 STEPS = 4
@@ -132,12 +133,11 @@ def test_a_team_with_a_faulty_partner_matches_no_step(faulty):
 
 
 def test_a_team_gives_no_step_after_damage_in_a_partners_log(faulty):
-    [path] = faulty.glob("run/replay-log/rank-0/*")
+    [path] = faulty.glob("run/replay-log/rank-0/*.aside")
     key, launch = (faulty / "run/key").read_bytes(), path.name.rpartition("-")[0]
-    log = reader_of(path.parents[1], key, launch, 0, range(2))
-    step_4, data = log.frame(4), bytearray(path.read_bytes())
-    data[log._own(4)[2] + step_4.weights_bytes + step_4.details_bytes - 1] ^= 1
-    path.write_bytes(data)
+    block = BlockLog(Folder(path.parents[1]), key, launch, range(2))
+    details = block.packed_details(0, block.first([0], 4, STEP)[0])
+    path.write_bytes(path.read_bytes().replace(details, details[:-1] + bytes([details[-1] ^ 1])))
     found = findings(replayed(faulty, pipelines, "", 4, ["s0", "s1"]))
     assert found == ALL_MATCH | {3: "differs", 4: "rank 0's log is cut or damaged at step 4"}
 

@@ -5,5 +5,5 @@
    writing anywhere else.
 3. replay_log.py: each recent step's weights and batches, so that one rank can be replayed alone.
    update_log.py adds each update. log_choice.py decides whether it is on. log_writer.py writes it,
-   in the format of log_files.py. blocks.py has ranks share those files.
+   in the format of log_files.py. blocks.py has ranks share those files. log_reader.py reads them.
 """

@@ -21,15 +21,16 @@ from replayaudit.group.connection import Address, Connection, disconnect, not_in
 from replayaudit.group.patterns import BLOCK_RANKS
 from replayaudit.group.side_channel import dial
 from replayaudit.group.world import World
+from replayaudit.torch.history.log_files import FRAME_BYTES
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
 #: The most that should pass through a block's first rank in a step.
 MAX_STEP_BYTES = 64e6
 #: How long the end of a broken job waits for a rank that is silent.
 SILENCE_S = 2.0
-#: A request is a frame's step and its bytes, or this alone for a sync. An answer is the step that
-#: will begin a file, and then why the request has failed, if it has.
-_STEP = struct.Struct("<I")
+#: A request is a frame's step, the size of the body that is for all, and the bytes of it all. An
+#: empty one asks for a sync. An answer is the step that will begin a file, and any failure.
+_REQUEST, _STEP = struct.Struct("<IQ"), struct.Struct("<I")
 _LANE, _THREAD = "log", "replayaudit log"
 
 
@@ -103,10 +104,12 @@ class _Leader(LogWriter):
         with self._news:
             self._requests += 1
         try:
-            if frame := memoryview(request)[_STEP.size :]:
-                return _STEP.pack(self._store(_STEP.unpack_from(request)[0], [frame]))
-            self._sync()
-            return _STEP.pack(0)
+            if not request:
+                self._sync()
+                return _STEP.pack(0)
+            (step, size_bytes), data = _REQUEST.unpack_from(request), memoryview(request)
+            frame, body = data[_REQUEST.size :][:FRAME_BYTES], data[_REQUEST.size + FRAME_BYTES :]
+            return _STEP.pack(self._store(step, frame, [body[:size_bytes]], [body[size_bytes:]]))
         except Exception as error:
             return _STEP.pack(0) + f"rank {self._rank} says: {error}".encode(errors="replace")
         finally:
@@ -141,11 +144,12 @@ class _Member(LogWriter):
         self._connection: Connection | None = None
         self._add(self._connect, 0, 0)
 
-    def _store(self, step: int, parts: list[Any]) -> int:
-        return self._ask(b"".join([_STEP.pack(step), *parts]))
+    def _store(self, step: int, frame: Any, for_all: list[Any], rest: list[Any]) -> int:
+        sizes = _REQUEST.pack(step, sum(map(len, for_all)))
+        return self._ask(b"".join([sizes, frame, *for_all, *rest]))
 
     def _sync(self) -> None:
-        self._ask(_STEP.pack(0))
+        self._ask(b"")
 
     def _ask(self, request: bytes) -> int:
         self._connect()

@@ -25,8 +25,8 @@ from replayaudit.torch.history import differences, loans, log_files
 from replayaudit.torch.history.differences import Bytes
 from replayaudit.torch.history.log_files import (
     LATE_STEPS,
-    MARK,
     MARKS,
+    PLACE,
     STRETCH_STEPS,
     Frame,
     Part,
@@ -152,7 +152,8 @@ class LogWriter:
         self._needs_whole = self._is_unbroken = False
         # The rest is about the files, and is used under this lock.
         self._filing = threading.RLock()
-        self._file: BinaryIO | None = None
+        #: The newest volume's, while it is open.
+        self._files: list[BinaryIO] = []
         self._sizes: dict[Volume, int] | None = None
         self._ends: dict[Volume, int] = {}
         #: The latest step of any frame, and the step that will begin the next file.
@@ -270,7 +271,7 @@ class LogWriter:
 
     def _write_early(self, packed: Slice, part: Part, body: list[Any]) -> None:
         if self._may_write(packed):
-            self._append(_frame_for(packed.step, part, body), body)
+            self._write_piece(packed.step, part, body)
 
     def _may_write(self, packed: Slice) -> bool:
         """A step that is not whole must follow the step before."""
@@ -296,7 +297,7 @@ class LogWriter:
             weights_bytes=sum(map(len, parts)),
             details_bytes=len(rest),
         )
-        self._append(frame, [*parts, rest])
+        self._append(frame, parts, [rest])
         self._last_step = step
 
     def _write_values(self, step: int, pieces: Iterable[Bytes]) -> None:
@@ -315,11 +316,12 @@ class LogWriter:
                 details_checksum=checksum(text),
                 details_bytes=len(text),
             )
-            self._append(frame, [*values, text])
+            self._append(frame, [], [*values, text])
 
     def _write_piece(self, step: int, part: Part, body: list[Any]) -> None:
         if self._is_unbroken:
-            self._append(_frame_for(step, part, body), body)
+            bodies = (body, []) if part in log_files.FOR_ALL else ([], body)
+            self._append(_frame_for(step, part, body), *bodies)
 
     def _has_written(self, step: int) -> bool:
         """If not, what follows of that step is lost."""
@@ -327,11 +329,11 @@ class LogWriter:
         self.losses += not has_written
         return has_written
 
-    def _append(self, frame: Frame, body: Sequence[Any]) -> None:
-        parts = [frame.pack(self._seed, self._rank - self._block[0]), *body]
-        self._whole_at = self._store(frame.step, parts)
+    def _append(self, frame: Frame, for_all: list[Any], rest: list[Any]) -> None:
+        packed = frame.pack(self._seed, self._rank - self._block[0])
+        self._whole_at = self._store(frame.step, packed, for_all, rest)
 
-    def _store(self, step: int, parts: list[Any]) -> int:
+    def _store(self, step: int, frame: Any, for_all: list[Any], rest: list[Any]) -> int:
         """Adds any rank's frame to the files. Returns the step that will begin the next of them."""
         with self._filing:
             if self._has_ended:
@@ -339,7 +341,7 @@ class LogWriter:
             try:
                 if step >= self._next_first:
                     self._end_volume()
-                self._extend_volume(step, parts)
+                self._extend_volume(step, frame, for_all, rest)
             except Exception:
                 self._looked_s = -SPACE_S
                 with contextlib.suppress(OSError):  # Nothing can be read after half a frame.
@@ -347,27 +349,32 @@ class LogWriter:
                 raise
             return self._next_first
 
-    def _extend_volume(self, step: int, parts: list[Any]) -> None:
-        if not self._file:
-            parts = [log_files.OPENING, bytes(MARKS * MARK.size), *parts]
-        sizes = self._make_room(step, size_bytes := sum(map(len, parts)))
-        if not self._file:  # No earlier file may have any of the step that it is named for.
+    def _extend_volume(self, step: int, frame: Any, for_all: list[Any], rest: list[Any]) -> None:
+        opening = b"" if self._files else log_files.OPENING + bytes(MARKS * PLACE.size)
+        has_aside = len(self._block) > 1
+        size_bytes = sum(map(len, [opening, frame, *for_all, *rest])) + PLACE.size * has_aside
+        sizes = self._make_room(step, size_bytes)
+        if not self._files:  # No earlier file may have any of the step that it is named for.
             self._filed_step = first = max(step, self._filed_step + 1)
             path = log_files.rank_folder(self._log, self._rank) / f"{self._launch}-{first}.log"
-            self._file = path.open("xb")
             sizes[Volume(int(self._launch.partition("-")[0]), first, self._launch, path)] = 0
             self._next_first = first - (first - 1) % VOLUME_STEPS + VOLUME_STEPS
             self._note_volumes(sizes)
-        volume, at = next(reversed(sizes.items()))
+            for each in [path, path.with_suffix(log_files.ASIDE)][: 1 + has_aside]:
+                self._files.append(each.open("xb"))
+        volume, (file, *aside) = next(reversed(sizes)), self._files
         filed_step, self._filed_step = self._filed_step, max(step, self._filed_step)
-        sizes[volume], self._is_synced = at + size_bytes, False
-        self._file.writelines(parts)
-        self._file.flush()
+        sizes[volume], self._is_synced, at = sizes[volume] + size_bytes, False, file.tell()
+        if aside:
+            for_all = [PLACE.pack(aside[0].tell()), *for_all]
+            aside[0].writelines(rest)
+            aside[0].flush()
+        file.writelines([opening, frame, *for_all, *([] if aside else rest)])
+        file.flush()
         if stretch_of(step) > stretch_of(filed_step):
             slot = stretch_of(step) - stretch_of(volume.first_step) - 1
             with contextlib.suppress(OSError):  # A reader then goes on from an earlier mark.
-                place = len(log_files.OPENING) + slot * MARK.size
-                os.pwrite(self._file.fileno(), MARK.pack(at), place)
+                os.pwrite(file.fileno(), PLACE.pack(at), len(log_files.OPENING) + slot * PLACE.size)
         if sizes[volume] > VOLUME_SHARE * (self._room_bytes or 0):
             # Each rank hears of that before it packs the step, and so can make it whole.
             self._next_first = min(self._next_first, self._filed_step + 2)
@@ -380,12 +387,12 @@ class LogWriter:
 
     def _sync(self) -> None:
         with self._filing:
-            if self._file and not self._is_synced:
-                try:
-                    os.fdatasync(self._file)
-                except OSError:
-                    self._end_volume()
-                    raise
+            try:
+                for each in () if self._is_synced else self._files:
+                    os.fdatasync(each)
+            except OSError:
+                self._end_volume()
+                raise
             self._is_synced, self._synced_s = True, time.monotonic()
 
     def _make_room(self, step: int, size_bytes: int) -> dict[Volume, int]:
@@ -394,10 +401,10 @@ class LogWriter:
             self._sizes = self._earlier_files()
             self._ends = _last_steps(self._sizes)
         sizes, ends, part = self._sizes, self._ends, len(self._block) / self._ranks
-        if not self._file:
+        if not self._files:
             # It holds weights and data, and may lie where the run's folder does not guard it.
             log_files.rank_folder(self._log, self._rank).mkdir(0o700, parents=True, exist_ok=True)
-        if not self._file or time.monotonic() > self._looked_s + SPACE_S:
+        if not self._files or time.monotonic() > self._looked_s + SPACE_S:
             free_bytes = shutil.disk_usage(self._log).free + int(sum(sizes.values()) / part)
             self._room_bytes = int(self._room_in(free_bytes, self.share) * part)
             most = min(2 * self.share, (1 + self.share) / 2)
@@ -415,11 +422,11 @@ class LogWriter:
         try:
             for each in (each for each in ends if each not in kept):
                 if used_bytes > room_bytes or ends[each] <= step - KEPT_STEPS:
-                    each.path.unlink(missing_ok=True)
+                    each.delete()
                     used_bytes, self.has_pruned = used_bytes - sizes.pop(each), True
         finally:
             self._note_volumes(sizes)
-        if used_bytes > room_bytes or (self._file and newest not in sizes):
+        if used_bytes > room_bytes or (self._files and newest not in sizes):
             raise OSError(f"{self._log} has too little free space")
         return sizes
 
@@ -428,19 +435,19 @@ class LogWriter:
 
     def _earlier_files(self) -> dict[Volume, int]:
         """Those of earlier launches. It also answers for ranks that this one lacks."""
-        found: list[Volume] = []
+        found: dict[Volume, int] = {}
         with contextlib.suppress(FileNotFoundError):
             for rank in log_files.ranks_in(self._log):
                 if rank % self._ranks in self._block:
-                    found += log_files.volumes_in(log_files.rank_folder(self._log, rank))
-        return {each: each.path.stat().st_size for each in sorted(found)}
+                    found |= log_files.sizes_in(log_files.rank_folder(self._log, rank))
+        return dict(sorted(found.items()))
 
     def _end_volume(self) -> None:
-        file, self._file = self._file, None
-        if file:
-            with file:
-                file.flush()
-                os.fdatasync(file)
+        files, self._files = self._files, []
+        with contextlib.ExitStack() as stack:
+            for each in [*map(stack.enter_context, files)]:
+                each.flush()
+                os.fdatasync(each)
 
     def _end(self, is_broken: bool) -> None:
         with self._filing:
@@ -453,4 +460,4 @@ class LogWriter:
             self._end(is_broken=True)
         for each in self._sizes or ():
             if each.launch == self._launch:
-                each.path.unlink(missing_ok=True)
+                each.delete()

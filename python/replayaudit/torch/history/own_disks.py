@@ -17,7 +17,7 @@ import stat
 import subprocess
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -32,6 +32,7 @@ from replayaudit.record.spool import find_command
 from replayaudit.replayer_pb2 import LoggedAttempt
 from replayaudit.torch.history import log_files
 from replayaudit.torch.history.log_notes import note_path
+from replayaudit.torch.history.log_reader import Read
 from replayaudit.torch.history.log_writer import CLOSING_S, LogWriter
 
 #: Where servers leave their addresses, in the run's folder or in a look back's.
@@ -100,7 +101,7 @@ class Server:
 
 
 class Remote:
-    """Another host's folder, as a `log_files.Source`. Its methods raise OSError."""
+    """Another host's folder, as a `log_reader.Source`. Its methods raise OSError."""
 
     def __init__(self, host: str, secret: bytes, notes: Iterable[Path]) -> None:
         self._host, self._notes = host, [folder_of(each, host) for each in notes]
@@ -123,7 +124,7 @@ class Remote:
         return self._ask("GET", f"/rank-{rank}/").decode(errors="replace").split()
 
     @contextlib.contextmanager
-    def opened(self, rank: int, name: str) -> Iterator[log_files.Read]:
+    def opened(self, rank: int, name: str) -> Iterator[Read]:
         yield partial(self._read, f"/rank-{rank}/{name}")
 
     def append(self, rank: int, name: str, at: int, data: bytes) -> int:
@@ -344,8 +345,8 @@ class OwnDiskWriter(LogWriter):
         if self._recopier:
             self._recopier.close()
 
-    def _append(self, frame: log_files.Frame, body: Sequence[Any]) -> None:
-        super()._append(frame, body)
+    def _append(self, frame: log_files.Frame, for_all: list[Any], rest: list[Any]) -> None:
+        super()._append(frame, for_all, rest)
         self._copier.wake()
 
     def _room_in(self, free_bytes: int, share: float) -> float:

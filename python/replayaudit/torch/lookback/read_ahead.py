@@ -5,26 +5,28 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import TypeVar
 
-from replayaudit.torch.history.log_files import Read, Source
+from replayaudit.torch.history.log_files import ASIDE
+from replayaudit.torch.history.log_reader import Read, Source
 
 #: How many files are read at once.
 READERS = 64
 #: What is kept of all files together, and at most of one's.
 _KEPT_BYTES, _MAX_WINDOW_BYTES = 512 << 20, 1 << 20
 
+S = TypeVar("S")
 T = TypeVar("T")
 
 
 class ReadAhead:
-    """A `Source` for one of so many blocks. It keeps what followed its last two small reads.
+    """A `Source` for one of so many blocks. It keeps what followed its last small reads.
 
     A log only grows, so no frame that is kept can be out of date.
     """
 
     def __init__(self, source: Source, blocks: int) -> None:
         self.source, self.window_bytes = source, min(_KEPT_BYTES // blocks // 2, _MAX_WINDOW_BYTES)
-        #: Each one's file, place and bytes, with the newest first.
-        self.kept: list[tuple[str, int, bytes]] = []
+        #: By whether they are aside: the last two's files, places and bytes, the newest first.
+        self.kept: dict[bool, list[tuple[str, int, bytes]]] = {False: [], True: []}
 
     def __str__(self) -> str:
         return str(self.source)
@@ -41,6 +43,7 @@ class _Opened:
 
     def __init__(self, ahead: ReadAhead, rank: int, name: str) -> None:
         self._ahead, self._rank, self._name = ahead, rank, name
+        self._is_aside = name.endswith(ASIDE)
         self._file: contextlib.AbstractContextManager[Read] | None = None
 
     def __enter__(self) -> Read:
@@ -52,7 +55,7 @@ class _Opened:
 
     def _read(self, size_bytes: int, at: int) -> bytes:
         ahead = self._ahead
-        for name, start, kept in ahead.kept:
+        for name, start, kept in ahead.kept[self._is_aside]:
             if 0 <= at - start <= len(kept) - size_bytes and name == self._name:
                 return kept[at - start : at - start + size_bytes]
         if not self._file:
@@ -61,25 +64,22 @@ class _Opened:
         if size_bytes >= ahead.window_bytes:
             return self._read_file(size_bytes, at)
         if kept := self._read_file(ahead.window_bytes, at):
-            ahead.kept = [(self._name, at, kept), *ahead.kept[:1]]
+            ahead.kept[self._is_aside] = [(self._name, at, kept), *ahead.kept[self._is_aside][:1]]
         return kept[:size_bytes]
 
 
 class Readers:
-    """So many ranks in a row share a file, and so a thread."""
-
-    def __init__(self, block_ranks: int = 1) -> None:
-        self._block_ranks = block_ranks
+    def __init__(self) -> None:
         self._threads = ThreadPoolExecutor(READERS, "replayaudit reading")
 
-    def map(self, read: Callable[[int], T], ranks: Sequence[int]) -> list[T]:
-        """Raises the first rank's error, once no thread is at work any more."""
-        if len(ranks) <= self._block_ranks:
-            return list(map(read, ranks))
-        count = -(-len(ranks) // (READERS * self._block_ranks)) * self._block_ranks
+    def map(self, read: Callable[[S], T], items: Sequence[S]) -> list[T]:
+        """Raises the first item's error, once no thread is at work any more."""
+        if len(items) < 2:
+            return list(map(read, items))
+        count = -(-len(items) // READERS)
 
         def read_from(at: int) -> list[T]:
-            return list(map(read, ranks[at : at + count]))
+            return list(map(read, items[at : at + count]))
 
-        wait(futures := [self._threads.submit(read_from, at) for at in range(0, len(ranks), count)])
+        wait(futures := [self._threads.submit(read_from, at) for at in range(0, len(items), count)])
         return [found for each in futures for found in each.result()]

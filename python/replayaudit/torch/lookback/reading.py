@@ -4,12 +4,14 @@ The chip in doubt wrote its own part of the log, so that is not taken on trust. 
 raises LogError for a step that cannot be relied on.
 """
 
+import bisect
 import contextlib
+import itertools
 import json
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial, wraps
 from pathlib import Path
@@ -23,21 +25,22 @@ from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.job import PRIME
+from replayaudit.job import PRIME, Array
 from replayaudit.record.files import read_file
 from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
 from replayaudit.torch.capture.transcript import Outcome, term_of
 from replayaudit.torch.history import blocks, differences, own_disks
-from replayaudit.torch.history.log_files import (
+from replayaudit.torch.history.log_files import LogError, Part, checksum
+from replayaudit.torch.history.log_notes import note_path
+from replayaudit.torch.history.log_reader import (
+    FRAMES,
+    STEP,
     BlockLog,
     Folder,
-    Frame,
-    LogError,
     RankLog,
     Source,
-    checksum,
+    damaged,
 )
-from replayaudit.torch.history.log_notes import note_path
 from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
 from replayaudit.torch.history.own_disks import NOTES
 from replayaudit.torch.history.replay_log import IN_RUN_FOLDER
@@ -124,10 +127,15 @@ class AttemptLog:
             hosts = {h: own_disks.Remote(h, secret, notes) for hs in holders.values() for h in hs}
             self._hosts_and_copies = [[hosts[host] for host in each] for each in holders.values()]
             self._sources = [[hosts[host] for host in holders[each.host]] for each in note.chips]
-        self._peers, self._places = dict[int, list[int]](), dict[int, list[Place]]()
-        self._readers = Readers(self._block_ranks)
-        #: By kind, the last step that was asked for, its frames, and whether their tally is right.
-        self._tallies: dict[Callable[..., Frame], tuple[int, list[Frame], bool]] = {}
+        #: By the first of them.
+        self._peers: dict[int, list[int]] = {}
+        #: By rank: its places, and its model's layout.
+        self._shapes: dict[int, tuple[list[Place], str]] = {}
+        #: By rank, those that have the same shards.
+        self._replicas: dict[int, Array] = {}
+        self._readers = Readers()
+        #: By part: the last step that was asked for, its frames, and whether their tally is right.
+        self._tallies: dict[int, tuple[int, Array, bool]] = {}
         self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)), "replayaudit unpacking")
         #: What each peer logged of the weights, those ranks, and the step that they are of.
         self._rows, self._owners, self._rows_step = np.empty((0, 0), np.uint8), list[int](), 0
@@ -138,11 +146,7 @@ class AttemptLog:
 
     def of(self, rank: int) -> RankLog:
         if rank not in self._logs:
-            ranks = blocks.block_of(rank, self._ranks, self._block_ranks)
-            if not (block := self._blocks.get(ranks[0])):
-                source = ReadAhead(self._sources[rank][0], -(-self._ranks // self._block_ranks))
-                block = BlockLog(source, self._key, self._note.launch, ranks)
-            self._logs[rank] = RankLog(self._blocks.setdefault(ranks[0], block), rank)
+            self._logs[rank] = RankLog(self._block_of(rank), rank)
         return self._logs[rank]
 
     def change_copy(self, rank: int, tried: int) -> bool:
@@ -180,23 +184,25 @@ class AttemptLog:
         return Chip(**self.heading(rank)["chip"])
 
     @_from_either_copy
-    def frames(self, step: int) -> list[Frame]:
-        """A launch has each step once, in whichever of its attempts."""
-        return self._tally(RankLog.frame, step)[0]
+    def frames(self, step: int) -> Array:
+        """By rank. A launch has each step once, in whichever of its attempts."""
+        return self._tally(step, STEP)[0]
 
     def places(self, rank: int) -> list[Place]:
-        if rank not in self._places:
-            self._places[rank] = [Place(*each) for each in self.heading(rank)["places"]]
-        return self._places[rank]
+        if rank not in self._shapes:
+            heading = self.heading(rank)
+            self._shapes[rank] = [Place(*each) for each in heading["places"]], heading["layout"]
+        return self._shapes[rank][0]
 
+    @_from_either_copy
     def peers_of(self, rank: int) -> list[int]:
         """The ranks that share weights with it, in a ring that begins with itself."""
-        if rank not in self._peers:
-            first = _widest(self.places(rank)).first_rank
-            ring = [(rank + each) % self._ranks for each in self.ranks]
-            self._readers.map(self.places, ring)
-            self._peers[rank] = [r for r in ring if _widest(self.places(r)).first_rank == first]
-        return self._peers[rank]
+        if (first := _widest(self.places(rank)).first_rank) not in self._peers:
+            self._by_block(lambda _, some: [self.of(each).any_step() for each in some], self.ranks)
+            firsts = (_widest(self.places(each)).first_rank for each in self.ranks)
+            self._peers[first] = [each for each, theirs in enumerate(firsts) if theirs == first]
+        at = bisect.bisect_left(peers := self._peers[first], rank)
+        return peers[at:] + peers[:at]
 
     @_from_either_copy
     def replica_of(self, rank: int, step: int = 0) -> list[int]:
@@ -217,29 +223,34 @@ class AttemptLog:
 
     @_from_either_copy
     def record(self, rank: int, step: int) -> Record:
-        frames, adds_up = self._tally(RankLog.frame, step)
+        frames, adds_up = self._tally(step, STEP)
         details, tensors = self._details(rank, step)
         outcome = Outcome(*details["outcome"])
         outcome = outcome._replace(sent=[(form, value) for form, value in outcome.sent])
         given = resolved(fingerprints(tensors[: details["given"]]))
-        places, held = self.places(rank), frames[rank].held
-        if term_of(held, combine(given), outcome) != frames[rank].term or not adds_up:
+        places, held = self.places(rank), int(frames["held"][rank])
+        if term_of(held, combine(given), outcome) != int(frames["term"][rank]) or not adds_up:
             raise LogError(f"the log of step {step} is not what the ranks tallied in that step")
-        others = (each for each in self.peers_of(rank) if frames[each].held != held)
-        if any(same_shards(places, self.places(each)) for each in others):
+        if rank not in self._replicas:
+            alike = (r for r in self.peers_of(rank) if same_shards(places, self.places(r)))
+            self._replicas[rank] = np.fromiter(alike, int)
+        if (frames["held"][self._replicas[rank]] != frames["held"][rank]).any():
             raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
         return Record(rank, step, details, tensors, outcome, places, held, list(map(int, given)))
 
     @_from_either_copy
     def update(self, rank: int, step: int) -> dict[str, Any]:
         """Its details, with the "digest" of the state that it left, which all ranks vouch for."""
-        frames, adds_up = self._tally(RankLog.update_frame, step)
-        if draw(rank, (own := frames[rank]).held) != own.term or not adds_up:
+        frames, adds_up = self._tally(step, Part.UPDATE)
+        if (
+            draw(rank, held := int(frames["held"][rank])) != int(frames["term"][rank])
+            or not adds_up
+        ):
             raise LogError(f"the log of update {step} is not what the ranks tallied in that step")
         try:
-            return dict(json.loads(self.of(rank).update_details(step)), digest=own.held)
+            return dict(json.loads(self.of(rank).update_details(step)), digest=held)
         except (ValueError, zstandard.ZstdError):
-            raise self.of(rank).damaged(step) from None
+            raise damaged(rank, step) from None
 
     @_from_either_copy
     def update_values(self, rank: int, step: int) -> bytearray:
@@ -292,7 +303,7 @@ class AttemptLog:
         known, self._rows_step = self._rows_step, 0
         # An earlier release packed all weights, and did not say so.
         width = self.heading(rank).get("width", weights.width)
-        starts = [frames[each].whole_step if width else step for each in self._owners]
+        starts = frames["whole_step" if width else "step"][self._owners].tolist()
         starts = [known + 1 if start <= known <= step else start for start in starts]
         count = max(1, _TOGETHER_BYTES // weights.slice_bytes)
         # One core would take minutes for a step of a large model. Small slices only hold the GIL.
@@ -305,12 +316,27 @@ class AttemptLog:
         self._rows_step = step
         return [self._section(*each, weights) for each in enumerate(self.places(rank))]
 
-    def _tally(self, kind: Callable[[RankLog, int], Frame], step: int) -> tuple[list[Frame], bool]:
+    def _block_of(self, rank: int) -> BlockLog:
+        ranks = blocks.block_of(rank, self._ranks, self._block_ranks)
+        if ranks[0] not in self._blocks:
+            source = ReadAhead(self._sources[rank][0], -(-self._ranks // self._block_ranks))
+            self._blocks.setdefault(ranks[0], BlockLog(source, self._key, self._note.launch, ranks))
+        return self._blocks[ranks[0]]
+
+    def _by_block(self, read: Callable[[BlockLog, list[int]], T], ranks: Sequence[int]) -> list[T]:
+        """For each run of those ranks that is in one block, and many at once."""
+        runs = itertools.groupby(ranks, lambda each: each // self._block_ranks)
+        return self._readers.map(
+            lambda some: read(self._block_of(some[0]), some), [list(each) for _, each in runs]
+        )
+
+    def _tally(self, step: int, part: int) -> tuple[Array, bool]:
         """Every rank's frame, and whether each was told the sum of their terms."""
-        if not (known := self._tallies.get(kind)) or known[0] != step:
-            frames = self._readers.map(lambda rank: kind(self.of(rank), step), self.ranks)
-            total = sum(each.term for each in frames) % PRIME
-            known = self._tallies[kind] = step, frames, {each.total for each in frames} == {total}
+        if not (known := self._tallies.get(part)) or known[0] != step:
+            read = self._by_block(lambda block, some: block.frames(some, step, part), self.ranks)
+            frames = np.frombuffer(b"".join(read), FRAMES)
+            adds_up = set(frames["total"].tolist()) == {sum(frames["term"].tolist()) % PRIME}
+            known = self._tallies[part] = step, frames, adds_up
         return known[1:]
 
     def _section(self, section: int, place: Place, weights: LoggedWeights) -> Tensor:
@@ -326,11 +352,11 @@ class AttemptLog:
             text, tensors = parcel.unpack(self.of(rank).details(step))
             return json.loads(text), tensors
         except (ValueError, zstandard.ZstdError):  # It was spoilt before its checksum was taken.
-            raise self.of(rank).damaged(step) from None
+            raise damaged(rank, step) from None
 
     def _lay_out(self, rank: int, weights: LoggedWeights) -> None:
         peers = self.peers_of(rank)
-        if {self.heading(each)["layout"] for each in peers} != {weights.layout}:
+        if {self._shapes[each][1] for each in peers} != {weights.layout}:
             raise LogError(
                 "the script builds another model than the job did, or shards it otherwise"
             )
@@ -338,25 +364,35 @@ class AttemptLog:
         self._rows = np.zeros((len(peers), weights.slice_bytes), np.uint8)
 
     def _advance(self, step: int, width: int, some: slice) -> None:
-        rows, logs = self._rows[some], [self.of(rank) for rank in self._owners[some]]
-        using = zstandard.ZstdDecompressor()
-        planes, frames = np.empty_like(rows), [log.frame(step) for log in logs]
-        read = self._readers.map(
-            lambda rank: self.of(rank).packed_weights(step), self._owners[some]
-        )
-        for place, (log, packed) in enumerate(zip(logs, read, strict=True)):
-            try:
+        def read(block: BlockLog, ranks: list[int]) -> tuple[bytes, list[bytes]]:
+            return block.frames(ranks, step, STEP), block.packed_weights(ranks, step)
+
+        def expanded(packed: bytes, size_bytes: int) -> Array | None:
+            with contextlib.suppress(ValueError):
                 if width:
-                    planes[place] = differences.expand(packed, rows.shape[1], using)
-                else:
-                    rows[place] = np.frombuffer(packed, np.uint8)
-            except ValueError:
-                raise log.damaged(step) from None
+                    return differences.expand(packed, size_bytes, zstandard.ZstdDecompressor())
+                return np.frombuffer(packed, np.uint8).reshape(size_bytes)
+            return None
+
+        rows, owners = self._rows[some], self._owners[some]
+        found = self._by_block(read, sorted(owners))
+        order = np.argsort(np.argsort(owners))
+        frames = np.frombuffer(b"".join(each for each, _ in found), FRAMES)[order]
+        by_rank = [packed for _, each in found for packed in each]
+        packed = [by_rank[each] for each in order.tolist()]
+        if (planes := expanded(b"".join(packed), rows.size)) is None:
+            fit = [expanded(each, rows.shape[1]) is not None for each in packed]
+            raise damaged(owners[fit.index(min(fit))], step)
         if width:
-            differences.apply(rows, planes, [each.whole_step == step for each in frames], width)
-        for row, frame, log in zip(rows, frames, logs, strict=True):
-            if checksum(row) != frame.weights_checksum:
-                raise log.damaged(step)
+            are_whole = (frames["whole_step"] == step).tolist()
+            differences.apply(rows, planes.reshape(rows.shape), are_whole, width)
+        else:
+            rows[:] = planes.reshape(rows.shape)
+        for rank, row, logged in zip(
+            owners, rows, frames["weights_checksum"].tolist(), strict=True
+        ):
+            if checksum(row) != logged:
+                raise damaged(rank, step)
 
 
 def _widest(places: list[Place]) -> Place:
