@@ -116,7 +116,7 @@ def test_a_late_stretch_is_found_without_reading_the_earlier_ones(tmp_path, bloc
     write(writers := block_in(tmp_path), range(1, 101))
     close(writers)
     [path] = tmp_path.glob("*/*.log")
-    data, start = bytearray(path.read_bytes()), 1000
+    data, start = bytearray(path.read_bytes()), len(log_files.OPENING) + 8 * log_files.MARKS
     data[start : len(data) // 2] = bytes(len(data) // 2 - start)
     path.write_bytes(data)
     assert readable(tmp_path, range(1, 101)) == [list(range(65, 101))] * 3
