@@ -31,7 +31,7 @@ RESTART, END = 4, 20
 
 
 def job(me, way, count, notes=None, set_to_none=True, bucket_cap_mb=25):
-    counts, all_reduce = defaultdict(Counter), SideChannel.all_reduce
+    counts, take_round = defaultdict(Counter), SideChannel.take_round
     if way == "fsdp":
         model = sharded(mlp())
     else:
@@ -41,12 +41,12 @@ def job(me, way, count, notes=None, set_to_none=True, bucket_cap_mb=25):
 
     def counted(*args, **kwargs):
         counts[NOW["step"]]["rounds"] += threading.current_thread() is threading.main_thread()
-        return all_reduce(*args, **kwargs)
+        return take_round(*args, **kwargs)
 
     def gradient(rows):
         torch.nn.functional.mse_loss(model(rows), rows).backward()
 
-    SideChannel.all_reduce = counted
+    SideChannel.take_round = counted
     # A rerun would put back a count that the function itself keeps.
     override("aten::mse_loss", lambda *_: counts[NOW["step"]].update(passes=1))
     optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
@@ -81,7 +81,7 @@ def test_a_restarts_first_step_has_no_pass_but_its_samples(tmp_path, way, set_to
 
 @pytest.mark.parametrize(
     ("way", "first", "sampled"),
-    [("plain", (14, 11), (6, 6)), ("hook", (16, 12), (6, 7)), ("fsdp", (15, 10), (7, 8))],
+    [("plain", (11, 11), (6, 6)), ("hook", (13, 12), (6, 7)), ("fsdp", (12, 10), (7, 8))],
 )
 def test_samples_and_first_steps_take_few_rounds_and_collectives(tmp_path, way, first, sampled):
     counts = restarted(tmp_path, way)
