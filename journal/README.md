@@ -99,6 +99,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Reading each buffer once](reading-each-buffer-once.md) |
 | | [Reading the tally late](reading-the-tally-late.md) |
 | | [The wait in a quiet step](the-wait-in-a-quiet-step.md) |
+| | [A restart in few rounds](a-restart-in-few-rounds.md) |
 | | [Sums without twins](sums-without-twins.md) |
 | | [The device waits for the host](the-device-waits-for-the-host.md) |
 | | [The Python that the audit adds to a step](the-hosts-python.md) |

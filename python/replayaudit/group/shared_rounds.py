@@ -14,12 +14,9 @@ import struct
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from replayaudit.job import PeerLostError
-
-if TYPE_CHECKING:
-    from replayaudit.group.side_channel import SideChannel
 
 Merge = Callable[[list[bytes]], bytes]
 
@@ -27,6 +24,16 @@ _SHARED, _LATER, _CHECK, _TOLD = b"s", b"l", b"c", b"0"
 _LENGTH = struct.Struct("<Q")
 
 _goes_ahead = ContextVar("goes_ahead", default=False)
+
+
+class Channel(Protocol):
+    """A lane of the side channel."""
+
+    shared: "SharedRounds"
+
+    def all_reduce(self, item: bytes, merge: Merge = ...) -> bytes: ...
+
+    def take_round(self, item: bytes, merge: Merge, kind: bytes) -> bytes: ...
 
 
 @dataclass(slots=True)
@@ -41,7 +48,7 @@ class Reduction:
 class SharedRounds:
     """The reductions of one lane that are not settled yet."""
 
-    def __init__(self, channel: "SideChannel") -> None:
+    def __init__(self, channel: Channel) -> None:
         self._channel, self._queue = channel, list[Reduction]()
         #: What rank 0 has told ahead of this rank, by the place that it will have in the queue.
         self._told: list[bytes] = []
@@ -114,7 +121,7 @@ class SharedRounds:
 
 
 @contextlib.contextmanager
-def going_ahead(channel: "SideChannel") -> Iterator[None]:
+def going_ahead(channel: Channel) -> Iterator[None]:
     """Within it, a rank waits for `check` only if it objects, and rank 0 never waits for `tell`.
 
     So neither is a barrier, and an error may be raised a few calls later, but at its end at the
@@ -139,7 +146,7 @@ def going_ahead(channel: "SideChannel") -> Iterator[None]:
         shared.error = None
 
 
-def check(channel: "SideChannel", objection: bytes, refuse: Callable[[bytes], object]) -> None:
+def check(channel: Channel, objection: bytes, refuse: Callable[[bytes], object]) -> None:
     """Gives `refuse` the first rank's objection, or b"" if none has any. All ranks call it."""
     if not _goes_ahead.get():
         refuse(channel.all_reduce(objection, first_of))
@@ -149,12 +156,12 @@ def check(channel: "SideChannel", objection: bytes, refuse: Callable[[bytes], ob
         channel.shared.settle()
 
 
-def tell(channel: "SideChannel", item: bytes | None) -> bytes:
+def tell(channel: Channel, item: bytes | None) -> bytes:
     """Gives all ranks rank 0's item. All ranks call it, and the others give None."""
     return channel.shared.hear(item) if _goes_ahead.get() else channel.all_reduce(item or b"")
 
 
-def let_others_follow(channel: "SideChannel") -> None:
+def let_others_follow(channel: Channel) -> None:
     """Call it before long work, or the others would begin theirs only when rank 0 has done its."""
     if _goes_ahead.get():
         channel.shared.deliver()

@@ -5,4 +5,5 @@
 3. checkpoint.py: the manifest of every checkpoint, and the files of an exact job's.
 4. files.py and formats.py: atomic writes, and the version numbers of these formats.
 5. notes.py: the thread that writes small files, so that no step waits for them.
+6. questions.py: runs the commands that ask the service.
 """
