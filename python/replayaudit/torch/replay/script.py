@@ -20,8 +20,9 @@ import sys
 import sysconfig
 import threading
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from functools import partial
+from itertools import chain, compress, repeat
 from pathlib import Path
 from types import (
     CellType,
@@ -120,7 +121,6 @@ class Snapshot:
         self, state: State, function: Any, theirs: Theirs, earlier: Self | None = None
     ) -> None:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
-        self._undo: list[Callable[[], object]] = []
         self._theirs = theirs
         #: Each generator, container, tensor and cell: what it held, and how to put that back.
         self._contents: list[tuple[Any, Any, Callable[[Any, Any], object]]] = []
@@ -128,9 +128,14 @@ class Snapshot:
         #: A copy of each tensor by its `id`.
         self._tensors: dict[int, Tensor] = {}
         # The environment is not put back, but only watched for changes during each run.
-        environment = dict(os.environ)
-        self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
-        self._undo.append(partial(environment.update, os.environ))
+        self._environment = dict(os.environ)
+        # It has few objects for each module. They outlive a step, and the garbage collector goes
+        # through the whole job once enough have. See journal/the-hosts-python-again.md.
+        #: Each mapping of variables, its values, and whether it is to have no others.
+        self._spaces: list[Any] = []
+        self._values, self._are_whole = list[dict[str, Any]](), list[bool]()
+        #: The modules' tables of hooks, and by its `id` a copy of each that is not empty.
+        self._tables, self._hooks = list[dict[int, Any]](), dict[int, dict[int, Any]]()
         #: All that it has come upon, by `id`, and how many of those are the script's own objects.
         self._seen: dict[int, Any] = {}
         self._objects, self._model = 0, set(map(id, state.modules))
@@ -221,8 +226,11 @@ class Snapshot:
 
     def restore(self) -> None:
         with internals.unwatched(), torch.no_grad():
-            for undo in self._undo:
-                undo()
+            self._environment.update(os.environ)
+            for each in zip(self._spaces, self._values, self._are_whole, strict=True):
+                _rebind(*each, self._theirs)
+            for table in self._tables:
+                _refill(table, self._hooks.get(id(table), {}))
             for value, was, put in self._contents:
                 if not self._theirs.has(value):
                     put(value, was)
@@ -230,7 +238,8 @@ class Snapshot:
     def has_lost_track(self) -> bool:
         """Whether anything that is left to another thread has changed, maybe by the run."""
         is_left = partial(self._theirs.has, only_threads=True)
-        variables = ((s, key, was) for s, values in self._spaces[1:] for key, was in values.items())
+        pairs = zip(self._spaces, self._values, strict=True)
+        variables = ((s, key, was) for s, values in pairs for key, was in values.items())
         if any(s.get(key) is not was and is_left(_owner_of(s), key) for s, key, was in variables):
             return True
         with internals.unwatched():
@@ -238,22 +247,22 @@ class Snapshot:
 
     def mark(self) -> Callable[[], list[Change]]:
         """Returns a function that lists what the job has changed from now on."""
-        spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
-        spaces += [({"tensor": each}, {"tensor": each}) for each in self._inner_tensors]
+        spaces = [*chain.from_iterable(map(repeat, self._spaces, map(len, self._values)))]
+        spaces += [{"tensor": each} for each in self._inner_tensors]
+        keys = [*chain.from_iterable(self._values), *repeat("tensor", len(self._inner_tensors))]
+        values = [space.get(key) for space, key in zip(spaces, keys, strict=True)]
         containers = [(each, each.copy()) for each in self._containers]
+        are_kept = map(self._tensors.__contains__, map(id, values))
         tensors = [
             (space, key, value, internals.version_of(value))
-            for space, was in spaces
-            for key, value in was.items()
-            if id(value) in self._tensors
+            for space, key, value in compress(zip(spaces, keys, values, strict=True), are_kept)
         ]
 
         def since() -> list[Change]:
             rebound = [
                 Change(space, key, space[key])
-                for space, was in spaces
-                for key in was
-                if space.get(key, was[key]) is not was[key] and isinstance(space[key], _DATA)
+                for space, key, was in zip(spaces, keys, values, strict=True)
+                if space.get(key, was) is not was and isinstance(space[key], _DATA)
             ]
             with internals.unwatched():
                 written = [
@@ -268,9 +277,10 @@ class Snapshot:
 
     def changes(self) -> int:
         """A hash of which plain values have been replaced since."""
+        pairs = (os.environ, self._environment), *zip(self._spaces, self._values, strict=True)
         changed = (
             f"{place} {key}"
-            for place, (space, values) in enumerate(self._spaces)
+            for place, (space, values) in enumerate(pairs)
             for key, value in values.items()
             if isinstance(value, NUMBERS) and repr(space.get(key)) != repr(value)
         )
@@ -312,12 +322,13 @@ class Snapshot:
 
     def _keep(self, space: Any, names: Any, any_size: bool = False, owner: object = None) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
-        keys = space.keys() - OF_EVERY_MODULE if names is None else space.keys() & names
-        values = {key: space[key] for key in sorted(keys, key=str)}
-        self._spaces.append((space, values))
+        keys = _own_among(*space) if names is None else sorted(space.keys() & names, key=str)
+        values = {key: space[key] for key in keys}
+        self._spaces.append(space)
+        self._values.append(values)
+        self._are_whole.append(names is None)
         if id(owner) not in self._model:
             self._others.append((space, None if names is None else values))
-        self._undo.append(partial(_rebind, space, values, names is None, self._theirs))
         for value in values.values():
             if not isinstance(value, NUMBERS):
                 self._keep_contents(value, any_size)
@@ -330,10 +341,11 @@ class Snapshot:
         if buffers := internals.buffers_of(module):
             self._keep(buffers, None, any_size=True, owner=module)
         # A flag that is put back may stand for hooks that were added with it.
-        tables = internals.hook_tables(module)
-        self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
-        for hook in internals.hooks_of(module):
-            self._keep_contents(hook, any_size=False)
+        self._tables += (tables := internals.hook_tables(module))
+        if any(tables):
+            self._hooks |= {id(each): dict(each) for each in tables if each}
+            for hook in internals.hooks_of(module):
+                self._keep_contents(hook, any_size=False)
 
     def _keep_contents(self, value: Any, any_size: bool) -> None:
         if isinstance(value, Tensor):
@@ -454,7 +466,8 @@ class Snapshot:
     @staticmethod
     def _members_of(kind: type, names: set[str]) -> list[Any]:
         """Those with these names that the script has defined."""
-        own = (vars(each) for each in kind.__mro__ if is_the_scripts(each.__module__))
+        if not (own := _scripts_among(kind.__mro__)):
+            return []
         return [space[name] for space in own for name in sorted(space.keys() & names)]
 
     def _is_new(self, value: object) -> bool:
@@ -623,11 +636,6 @@ def _refill(container: Any, items: Any) -> None:
         (container.extend if isinstance(container, list | deque) else container.update)(items)
 
 
-def _refill_all(containers: list[Any], items: list[Any]) -> None:
-    for pair in zip(containers, items, strict=True):
-        _refill(*pair)
-
-
 def _same_items(*both: Any) -> bool:
     one, other = ([*each, *each.values()] if isinstance(each, dict) else each for each in both)
     return len(one) == len(other) and all(map(operator.is_, one, other))
@@ -650,6 +658,18 @@ def _libraries() -> tuple[str, ...]:
     """Python's own folder, this package's, and every one that packages are installed in."""
     installed = (each for each in sys.path if each and any(Path(each).glob("*.dist-info")))
     return sysconfig.get_path("stdlib"), str(Path(__file__).parents[2]), *installed
+
+
+@functools.lru_cache(1024)
+def _own_among(*keys: str) -> list[str]:
+    """In order, those of an object's attributes that not every module has."""
+    return sorted({*keys} - OF_EVERY_MODULE, key=str)
+
+
+@functools.lru_cache(1024)
+def _scripts_among(classes: tuple[type, ...]) -> list[Mapping[str, Any]]:
+    """Live views of the members of those that the script has defined."""
+    return [vars(each) for each in classes if is_the_scripts(each.__module__)]
 
 
 @functools.lru_cache(64)
