@@ -8,6 +8,7 @@ checkpoints are left out. Linux only.
 
 import argparse
 import ctypes
+import functools
 import hashlib
 import mmap
 import os
@@ -57,7 +58,6 @@ def train_by_turns(options, pipe):
     """A step lasts from one update to the next. One more gives the weights' digest."""
     import orders
     from torch.optim import Adam
-    from torch.optim.optimizer import register_optimizer_step_post_hook
 
     before, after = orders_of(options.rounds)
     options.warm, options.review = WARM_STEPS, WARM_STEPS + len(before)
@@ -75,14 +75,17 @@ def train_by_turns(options, pipe):
         orders.only_on_order(lambda: order)
         orders.hurry_budget(options, lambda: order, shared_clock(options.output))
 
-    def wait_for_turn(optimizer, *_):
+    # A hook on the step would keep replicas from voting on it, and so have it run twice.
+    @functools.wraps(Adam.step)
+    def step_and_wait(optimizer, *args, usual=Adam.step, **kwargs):
         nonlocal done, order
-        done += isinstance(optimizer, Adam)
-        if isinstance(optimizer, Adam) and done >= WARM_STEPS:
+        loss, done = usual(optimizer, *args, **kwargs), done + 1
+        if done >= WARM_STEPS:
             pipe.send(told | {"digest": done == steps and digest_of(optimizer)})
             order = pipe.recv()
+        return loss
 
-    register_optimizer_step_post_hook(wait_for_turn)
+    Adam.step = step_and_wait
     sys.path += [str(ROOT / "examples"), str(ROOT / "tests/frameworks")]
     JOBS[options.jobs[0]][1](options.width, steps, options.output)
 
