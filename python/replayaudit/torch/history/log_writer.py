@@ -5,7 +5,6 @@ doubt needs are never pruned: newer ones go first.
 """
 
 import contextlib
-import math
 import os
 import queue
 import shutil
@@ -168,15 +167,13 @@ class LogWriter:
     def problem(self) -> str:
         return f"it has gaps: {self.gap}" if self.gap else ""
 
-    def room_bytes(self, free_bytes: int | None) -> float:
+    def room_bytes(self, free_bytes: int) -> float:
         """What one rank's share of the files may take, by the thread's last look at the disk.
 
-        Until then it goes by `free_bytes`. Without those it knows of no limit.
+        Until then it goes by `free_bytes`.
         """
         if self._room_bytes is not None:
             return self._room_bytes / len(self._block)
-        if free_bytes is None:
-            return math.inf
         return self._room_in(free_bytes, self.share) / self._ranks
 
     def is_behind(self) -> bool:

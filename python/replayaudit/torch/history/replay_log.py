@@ -151,7 +151,7 @@ class ReplayLog:
         self._loans: list[Loan] = []
         self._neighbours: Neighbours | None = None
         #: On the log's disk, as the job began. No step waits for a look at it.
-        self._free_bytes: int | None = None
+        self._free_bytes = 0
         if not self._has_begun and settings.replay_log is not False:
             if world.rank == 0 or self._on_own_disks:
                 self._free_bytes = free_bytes_at(self._folder)
@@ -381,8 +381,9 @@ class ReplayLog:
         if world.rank == 0:
             is_open = settings.replay_log is None and not unfit
             chosen = self._chosen.get(self._shape()) if is_open else ""
-            first = [os.urandom(8).hex(), chosen]
-        unfit, _, (self._drawn, self._objection) = self._gather(unfit, [], first)
+            first = [os.urandom(8).hex(), chosen, self._free_bytes]
+        unfit, _, (self._drawn, self._objection, free_bytes) = self._gather(unfit, [], first)
+        self._free_bytes = self._free_bytes if self._on_own_disks else free_bytes
         self._why_off = unfit or self._objection or ""
         self._is_on_trial = not self._why_off
         self._tell()
@@ -491,13 +492,21 @@ class ReplayLog:
         self._writer.in_doubt, self._writer.share = self._in_doubt, settings.replay_log_space
 
     def _agree_on_reach(self, writer: LogWriter) -> None:
-        """A step can be replayed only if all ranks have it, so each gives the worst one's reach."""
-        channel = self._world.side_channel
+        """A step can be replayed only if all ranks have it, so each gives the worst one's reach.
+
+        That travels with the next round, as of a sample or a checkpoint. Until the first one, a
+        rank goes by the free space as the job began.
+        """
         oldest = writer.oldest_step
         mine = [writer.room_bytes(self._free_bytes), -oldest, -oldest * writer.has_pruned, oldest]
-        text = json.dumps(mine if writer.has_files else [math.inf] * len(mine))
-        least = json.loads(channel.all_reduce(text.encode(), _least_of_each))
-        state, room_bytes = self._where.state, least[0] * channel.size
+        if self._steps == 1:
+            self._note_reach(json.dumps(mine).encode())
+        text = json.dumps(mine if writer.has_files else [math.inf] * len(mine)).encode()
+        self._world.side_channel.shared.later(text, _least_of_each, self._note_reach)
+
+    def _note_reach(self, text: bytes) -> None:
+        least = json.loads(text)
+        state, room_bytes = self._where.state, least[0] * self._world.group.size
         state.size = self._forecast.describe(room_bytes)
         state.reach_steps = self._forecast.reach_steps(room_bytes)
         # A rank or a host that is new has no older files, but it has lost none either.
