@@ -40,6 +40,10 @@ A job that loads for longer therefore waits once more, for `status`. If the fold
 Each rank still reads the secret, which must not travel, and derives its own proof of membership.
 That a rank read the manifest had also shown that its host sees the checkpoint. Two hosts that do not would have had a sound one marked as damaged. So all ranks read it before any mark is made.
 
+**`resume --quick` lists a large checkpoint's folder.** On the cluster it took 9.8 s after a crash, and about 1 s for the same checkpoint later. It looked up 4,097 files, 64 at a time.
+That is 2.4 ms each, about one round trip. So we think that the client looks up new names in one folder in turn, and had them cached later. We have not confirmed that on the cluster.
+Of over 256 files it now takes the names from one listing, and looks up only those that are not there. A wrong size is then left to the ranks, who hash every file anyway. The service still checks the sizes.
+
 **The store gets fewer requests.** A get waits by itself, and no rank waits for rank 0 once the secret exists. The notes also tell each rank whether it speaks for its host, which took a chain of fetches.
 
 **The 3,000th start opens as many files as the third,** on every rank, and so do its commands. Only rank 0 lists `attempts/`, three times in full. With 15,000 names there, `resume` took 0.14 s and not 0.09, once each.
@@ -53,6 +57,7 @@ That a rank read the manifest had also shown that its host sees the checkpoint. 
 
 ## What it costs
 
+A torn file in a large checkpoint may be found only by the job, which then marks it and falls back.
 Rank 0 may choose a checkpoint, and leave its notes on that, before it hears that another rank's variables differ from its own. That is as if the start had been killed there. Nothing is loaded, and no attempt begins.
 
 ## What is left
@@ -61,4 +66,4 @@ Rank 0 may choose a checkpoint, and leave its notes on that, before it hears tha
   Each needs the one before, or follows the job's own code.
 - **The roster still grows with the job.** Each rank gets 58 kB at 4,096 ranks and 240 kB at 16,384, or 153 and 629 kB with GPUs' random serials. To unpack that takes it 10 and 40 ms.
   Witnesses, read-backs and replicas all look up any rank without waiting, so a smaller one needs another design of those.
-- **A framework's ranks make 45 file operations,** where they made 65. That includes the framework's own load, and three readings of the manifest.
+- **A framework's ranks make 44 file operations,** where they made 65. That includes the framework's own load, and two readings of the manifest.

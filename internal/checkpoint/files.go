@@ -101,8 +101,14 @@ func explain(c *pb.Checkpoint, name string, err error) error {
 
 // Verify returns why checkpoint c cannot be used, nil if it can, or an ErrUnseen. It checks every file's size,
 // and every file's digest unless the total exceeds MaxHashedBytes.
-func Verify(c *pb.Checkpoint) error {
-	p, _, err := statFiles(c)
+func Verify(c *pb.Checkpoint) error { return verify(c, false) }
+
+// VerifyForAJob is Verify for a checkpoint that an audited job is about to hash. Of very many files it checks only that
+// the folder lists them. The ranks find a wrong size as they do any other damage, and all at once.
+func VerifyForAJob(c *pb.Checkpoint) error { return verify(c, true) }
+
+func verify(c *pb.Checkpoint, forAJob bool) error {
+	p, _, err := statFiles(c, forAJob)
 	if err != nil {
 		return err
 	}
@@ -151,7 +157,7 @@ func (p place) read(name string, limit int64) ([]byte, error) {
 }
 
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
-func statFiles(c *pb.Checkpoint) (p place, stamps []storage.Stamp, err error) {
+func statFiles(c *pb.Checkpoint, forAJob bool) (p place, stamps []storage.Stamp, err error) {
 	if err := checkVisible(c); err != nil {
 		return p, nil, err
 	}
@@ -181,7 +187,7 @@ func statFiles(c *pb.Checkpoint) (p place, stamps []storage.Stamp, err error) {
 		return nil
 	})
 	if err == nil {
-		err = p.statListed()
+		err = p.statListed(forAJob)
 	}
 	if first, is := err.(missing); is {
 		err = explain(c, first.name, first.error)

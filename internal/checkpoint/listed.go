@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -12,11 +13,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
 	maxManifestBytes = 64 << 20
 	maxRanks         = 1 << 21
+	// maxLookedUp bounds the files that a restart looks up one by one. A client of shared storage may take a round trip
+	// for each in turn, however many are asked for at once. See journal/a-restart-in-few-rounds.md.
+	maxLookedUp = 256
 )
 
 // listing is what a manifest says of the files beside it. A certificate leaves out those in subfolders, and of
@@ -59,9 +64,12 @@ func (l listing) uncertified(c *pb.Checkpoint) []string {
 }
 
 // statListed checks that the files which only the manifest lists are there, at their sizes.
-func (p place) statListed() error {
+func (p place) statListed(forAJob bool) error {
 	l := p.readListing()
 	names, total := l.uncertified(p.Checkpoint), new(atomic.Int64)
+	if forAJob && len(names) > maxLookedUp {
+		names, l.SizeBytes = p.notInFolder(names), 0
+	}
 	err := forEachFile(names, func(_ int, name string) error {
 		if !filepath.IsLocal(name) {
 			return fmt.Errorf("its manifest lists %q, which is outside it", name)
@@ -80,6 +88,16 @@ func (p place) statListed() error {
 		return fmt.Errorf("its files have %d bytes, and had %d", total.Load(), l.SizeBytes)
 	}
 	return err
+}
+
+// notInFolder leaves out the plain files that one reading of the folder shows. That may be stale, so it proves none missing.
+func (p place) notInFolder(names []string) []string {
+	seen := map[string]bool{}
+	_ = storage.Visit(p.folder, func(entry fs.DirEntry) bool {
+		seen[entry.Name()] = entry.Type().IsRegular()
+		return true
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return seen[name] })
 }
 
 // FullyHashed reports whether Verify reads all of c's files. Of the others it checks only the size.

@@ -148,7 +148,7 @@ func (m *Monitor) stat() (place, []storage.Stamp, error) {
 		}
 		m.checkpoint, m.list = listed, nil
 	}
-	return statFiles(m.checkpoint)
+	return statFiles(m.checkpoint, false)
 }
 
 // rehash looks for silent corruption. Check does not wait for it, since nothing suggests that the files have

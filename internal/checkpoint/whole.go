@@ -17,7 +17,7 @@ const prime = 1<<61 - 1
 
 // VerifyWhole is Verify without a limit: it also hashes a large checkpoint, and the files that only the manifest lists.
 func VerifyWhole(c *pb.Checkpoint) error {
-	p, _, err := statFiles(c)
+	p, _, err := statFiles(c, false)
 	if err != nil {
 		return err
 	}
