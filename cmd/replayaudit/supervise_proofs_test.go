@@ -85,3 +85,26 @@ func TestTheBestModelThatTrainerWillLoadIsProvedOnTheWay(t *testing.T) {
 		t.Errorf("it asked for %q", asked)
 	}
 }
+
+func TestASecondVerifierIsAskedAboutWhatOneHasNotReproduced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save(50, pb.Grade_screened, func(*pb.Report) {})
+	c.dissent(0, "a")
+	if asked := c.proofsAskedFor("--hosts h0,h1,h2,s0,s1,s2 --need 3 --verify"); len(asked) == 0 || !strings.HasPrefix(asked[0], "step-50") {
+		t.Errorf("it asked for %q", asked)
+	}
+}
+
+func TestAJobWithoutALogGoesBackForAChipThatIsNamedAfterItHasLeft(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save(10, pb.Grade_clean, func(*pb.Report) {})
+	c.save(50, pb.Grade_screened, func(*pb.Report) {})
+	s := c.supervised("--hosts h0,h1,h3 --need 3", `echo "$REPLAYAUDIT_OFFERED;" >>offers; `+worker)
+	fixture.Must(t, s.Start())
+	s.await("offers", "step-50;")
+	c.save(60, pb.Grade_screened, func(r *pb.Report) { r.Lineage.Attempt, r.Lineage.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 50}} })
+	c.write(fixture.Inquest("run", 51, 2)...)
+	s.await("offers", "step-10;")
+}

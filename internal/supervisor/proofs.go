@@ -102,7 +102,9 @@ var bestStep = regexp.MustCompile(`"best_model_checkpoint": *"[^"]*-(\d+)"`)
 // mayProve reports whether a proof could pass, and is wanted.
 func (c Config) mayProve(now standing) bool {
 	d := now.doubt
-	if d != nil && (d.BeyondProof || d.VerifyCommand == "") || now.run.Halted != "" {
+	// The advice passes over what one verifier has failed to reproduce, but a second one settles that either way.
+	awaitsSecondVerifier := d.GetDissent() && !d.VerifiersAgree
+	if d != nil && (d.BeyondProof || d.VerifyCommand == "" && !awaitsSecondVerifier) || now.run.Halted != "" {
 		return false
 	} else if c.Verify != nil {
 		return true

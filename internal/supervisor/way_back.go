@@ -66,6 +66,12 @@ func (c Config) hasWayBack(now standing, s start) bool {
 	return now.doubt != nil && !c.isTooFar(now, now.fallback) && (now.fallback > 0 || c.mayBeginAgain(now, s))
 }
 
+// mayEndDoubt reports whether a new start in place of s could end the run's doubt with no person's word.
+func (c Config) mayEndDoubt(ctx context.Context, s start) bool {
+	now, err := c.standing(ctx)
+	return err == nil && now.doubt != nil && (c.mayLookBack(ctx, now) || !c.AcceptDoubtful && (c.hasWayBack(now, s) || c.Prove != nil && c.mayProve(now)))
+}
+
 // mayBeginAgain reports whether a start at step 0 would repeat the run's steps, and end their doubt.
 func (c Config) mayBeginAgain(now standing, s start) bool {
 	folder := c.folderOf(now.run)

@@ -10,4 +10,4 @@
 
 **Test.** `TestSparesLookBackAtAChipThatIsNamedAfterItHasLeftTheJob`.
 
-**Cost.** One restart, and the steps since the last checkpoint. A job without a log still goes back only at its next start.
+**Cost.** One restart, and the steps since the last checkpoint.
