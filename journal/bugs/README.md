@@ -51,6 +51,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A conviction inside a gap of the ancestry tainted nothing](a-conviction-inside-a-gap-taints-nothing.md)
 - [A copy from within an epoch excused a fault that showed on one chip](an-inexact-start-excuses-one-chips-fault.md)
 - [A counter in `extra` passed for a setting, and excused a fault](a-counter-passes-for-a-setting.md)
+- [A crash after one verifier's dissent ends `supervise`](a-crash-after-one-dissent-ends-supervise.md)
 - [A crash after the advised path sent `supervise` back](a-crash-after-the-advised-path-goes-back.md)
 - [A crash ends a job that trains on in doubt](crash-ends-a-job-that-trains-on-in-doubt.md)
 - [A crash in the inquest forgot a PyTorch sample that had failed](a-crash-forgets-a-failed-pytorch-sample.md)
@@ -763,6 +764,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [With standing agents a framework deleted what awaited a certificate](standing-agents-let-a-framework-delete-what-awaits-a-certificate.md)
 - [With TLS, a named host whose agent was down passed `check`](named-host-without-an-agent-passes-check.md)
 - [With TLS, a run refused its repaired chip in another host](repaired-chip-in-another-host-is-refused.md)
+- [Without a log, `supervise` ignores the naming of a chip that has left the job](without-a-log-a-chip-that-has-left-is-ignored.md)
 - [Without a quorum the Slurm prolog passed a named host](the-prolog-passes-a-named-host.md)
 - [Without reruns, a batch of one row made a healthy host the lone suspect](a-guess-about-recomputation-makes-a-suspect.md)
 - [Without root, a verifier could not write beneath another group's folder](a-verifier-cannot-write-beneath-another-groups-folder.md)
