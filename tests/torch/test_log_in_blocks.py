@@ -2,6 +2,7 @@
 
 import json
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -141,6 +142,20 @@ def test_each_rank_hears_of_a_failed_write_and_goes_on_whole(tmp_path, block_in)
     close(writers)
     assert ["no luck" in each.gap for each in writers] == [True] * 3
     assert readable(tmp_path, range(1, 6)) == [[1, 2, 4, 5]] * 3
+
+
+def test_one_sync_serves_all_ranks_that_have_asked(tmp_path, block_in):
+    write(writers := block_in(tmp_path), [1])
+    writers[0]._add((goes_on := threading.Event()).wait, 0, 0)
+    with patch("os.fdatasync") as sync:
+        for each in writers[1:]:
+            write([each], [2])
+            each.sync()
+            catch_up(each)
+        goes_on.set()
+        catch_up(writers[0])
+        assert [Path(each.args[0].name).suffix for each in sync.mock_calls] == [".log", ".aside"]
+    close(writers)
 
 
 def test_the_first_rank_waits_for_the_last_steps_of_the_others(tmp_path, block_in, monkeypatch):

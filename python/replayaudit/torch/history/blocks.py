@@ -65,7 +65,7 @@ class _Leader(LogWriter):
         self._members, self._peers = set[bytes](), set[socket.socket]()
         #: How many requests are being served, and when the last one was.
         self._requests, self._served_s = 0, time.monotonic()
-        self._listener, address = None, None
+        self._listener, address, self._will_sync = None, None, False
         try:
             host = world.side_channel.address[0]
             listener = socket.create_server((host, 0), family=family_of(host), backlog=1024)
@@ -105,7 +105,7 @@ class _Leader(LogWriter):
             self._requests += 1
         try:
             if not request:
-                self._sync()
+                self._sync_soon()
                 return _STEP.pack(0)
             (step, size_bytes), data = _REQUEST.unpack_from(request), memoryview(request)
             frame, body = data[_REQUEST.size :][:FRAME_BYTES], data[_REQUEST.size + FRAME_BYTES :]
@@ -115,6 +115,17 @@ class _Leader(LogWriter):
         finally:
             with self._news:
                 self._requests, self._served_s = self._requests - 1, time.monotonic()
+
+    def _sync_soon(self) -> None:
+        """At a checkpoint all members ask. One sync for each would hold up the others' frames."""
+
+        def sync() -> None:
+            self._will_sync = False
+            self._sync()
+
+        if not self._will_sync:
+            self._will_sync = True
+            self._work.put((sync, 0, 0))
 
     def _end(self, is_broken: bool) -> None:
         """It first waits for the members' last frames."""
