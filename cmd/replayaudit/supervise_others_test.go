@@ -101,6 +101,20 @@ func TestASpareThatARepairedHostDisplacesIsNoRemoval(t *testing.T) {
 	s.await("starts", "spare\nh2\n")
 }
 
+func TestAHostThatItsOwnRunNamedIsTheLastSpareAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 4, pb.Grade_clean)
+	c.write(fixture.Inquest("run", 5, 2)...)
+	c.awaitVerdict(0, "run")
+	expect(t, "repair h2 --note reseated"+c.service, 0)
+	s := c.supervised("--hosts h2,h0,h1 --need 3", "echo $REPLAYAUDIT_HOSTS >>starts; echo $$ >worker; sleep 1; false")
+	fixture.Must(t, s.Start())
+	if s.callsAPerson("failed 3 times"); !strings.HasPrefix(s.read("starts"), "h0,h1,h2\n") || strings.Contains(s.read("supervise.log"), "a chip of h2") {
+		t.Errorf("it made the starts %q: %s", s.read("starts"), s.read("supervise.log"))
+	}
+}
+
 func TestASupervisorDoesNotStartOverDirectlyBelowABareMountPoint(t *testing.T) {
 	t.Parallel()
 	c, mount := startCluster(t, 1), filepath.Join(t.TempDir(), "mount")

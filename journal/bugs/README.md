@@ -654,6 +654,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` leaves `Trainer`'s best model in doubt](supervise-leaves-the-best-model-in-doubt.md)
 - [`supervise` left the old job training](supervise-leaves-the-old-job-training.md)
 - [`supervise` looked back in a framework's output folder](supervise-looks-back-in-the-output-folder.md)
+- [`supervise` never takes a repaired host back](supervise-never-takes-a-repaired-host-back.md)
 - [`supervise` passes a job that was sent back and did nothing](supervise-passes-a-job-that-was-sent-back-and-did-nothing.md)
 - [`supervise` restarted a broken job for ever](supervise-restarts-a-broken-job-for-ever.md)
 - [`supervise` retried a chip that only the run's folder convicts](supervise-retries-a-chip-that-only-the-folder-convicts.md)
