@@ -50,12 +50,14 @@ class HungStorage:
             return
         if isinstance(path, int):
             path = os.readlink(f"/proc/self/fd/{path}")
-        if not f"{os.path.abspath(os.fsdecode(path))}/".startswith(f"{self._folder}/"):
-            return
+        if f"{os.path.abspath(os.fsdecode(path))}/".startswith(f"{self._folder}/"):
+            self._held_up(os.fsdecode(path))
+
+    def _held_up(self, path):
         if threading.current_thread() is threading.main_thread():
             frames = traceback.StackSummary.extract(traceback.walk_stack(None), lookup_lines=False)
             ours = [f"{f.name}:{f.lineno}" for f in frames if "/replayaudit/" in f.filename]
-            self.waits.append((os.fsdecode(path).removeprefix(self._folder), *ours[:5]))
+            self.waits.append((path.removeprefix(self._folder), *ours[:5]))
         else:
             self.held.add(threading.current_thread().name)
             self._works.wait()
