@@ -4,7 +4,7 @@ import fnmatch
 
 import torch
 
-from replayaudit.torch.history import step_log
+from replayaudit.record import notes
 from replayaudit.torch.history.step_log import StepLog
 from tests.torch.small_jobs import DDP, NOW, mlp, run
 
@@ -20,15 +20,15 @@ def test_a_verifier_is_told_where_the_script_keeps_every_hosts_spool(tmp_path):
 
 
 def with_storage_that_fails_the_last_log(me):
-    write_file, is_down = step_log.write_file, [False]
+    write_file, is_down = notes.write_file, [False]
 
     def failing(*args, **kwargs):
-        if is_down[0]:
+        if is_down[0] and "trails" in args[0].parts:
             NOW["strikes"] += 1
             raise OSError("the storage is away")
         write_file(*args, **kwargs)
 
-    step_log.write_file = failing
+    notes.write_file = failing
     model = DDP(mlp())
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     for rows in me.steps(model, optimizer, 3):

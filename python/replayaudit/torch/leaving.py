@@ -102,8 +102,9 @@ def fail_at_exit(all_end: Callable[[], object], why: str) -> None:
         if why:
             logging.getLogger("replayaudit").error(why)
             libc = ctypes.CDLL(None)
-            libc.__cxa_atexit(libc._exit, ctypes.c_void_p(1), None)
-            libc.__cxa_atexit(libc.fflush, None, None)
+            at_exit = libc["__cxa_atexit"]  # The last runs first.
+            at_exit(libc._exit, ctypes.c_void_p(1), None)
+            at_exit(libc.fflush, None, None)
 
     try:
         before_exit(end)
