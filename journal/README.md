@@ -113,6 +113,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Loops on Accelerate, and `Trainer` with DeepSpeed](accelerate-and-trainer-with-deepspeed.md) |
 | | [Overlapped gathers, and context parallelism](overlapped-gathers-and-context-parallelism.md) |
 | | [The whole story at 4,096 ranks and beyond](the-whole-story-at-scale.md) |
+| | [What a sample and a first step wait for](what-a-sample-waits-for.md) |
 | | [A supervised PyTorch job under Slurm, Kubernetes and `ft_launcher`](a-pytorch-job-under-a-scheduler.md) |
 | | [A rehearsal against a lab's own service](a-rehearsal-on-a-shared-service.md) |
 | | [Delivering a model with its certificate](delivering-a-model.md) |
