@@ -1,0 +1,98 @@
+"""What ranks learn of a gradient after its early tally: above all, whether its sums were right.
+
+That joins its update's checks, so it is tallied before the step is committed, and so before any
+save. The update has run by then. A wrong step therefore ends the job with no rescue, and the
+restart goes back to the last checkpoint.
+"""
+
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+from torch import UntypedStorage
+
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.runner import exchange_failed
+from replayaudit.torch.replay.unclear_sums import sum_unclear_again
+from replayaudit.torch.screen.exchange import Exchange
+from replayaudit.torch.screen.held import Recheck
+from replayaudit.torch.screen.recorder import Recorder
+from replayaudit.torch.step.parts import Parts
+
+UNANSWERED = "a message that is sent in the gradient or the update must arrive there"
+
+
+@dataclass(slots=True)
+class Untold:
+    """This rank's part of the tally that an update did not wait for."""
+
+    exchange: Exchange
+    #: Only if it has raised an alarm, and then with the memory that its calls may have misread.
+    recorder: Recorder | None
+    unsteady: set[UntypedStorage]
+    changed: list[Recheck]
+    #: Why the script may have to be refused.
+    misuse: str
+    own: dict[str, int] = field(default_factory=dict)
+    #: What the tally's thread has yet to do for it.
+    work: list[Future[None] | Future[dict[str, int]]] = field(default_factory=list)
+
+    def fields(self) -> dict[str, int]:
+        """In a sound step each sums to 0. Any thread may ask."""
+        for each in self.work:
+            each.result()
+        unclear = any(self.exchange.sums.checksums.unclear)
+        return self.own | {"inexact": self.exchange.has_inexact_sum(), "unclear": unclear}
+
+    def judge(self, parts: Parts) -> tuple[Grade, Exchange | None]:
+        """Takes that tally, and raises StoppedError if the step was wrong. All ranks call it.
+
+        Returns the best grade that it may have, and its exchange if that has left anything out.
+        """
+        world, runner, exchange = parts.world, parts.runner, self.exchange
+        sums = runner.without_unfinished(exchange, world.tally.take(**self.fields()))
+        sums = runner.with_plans(exchange, sums)
+        is_one_ranks = sums["rewritten"] == 1
+        if sums["misuse"] or sums["unanswered"] or (sums["unvoted"] and not is_one_ranks):
+            parts.writer.exports.doubt_update()
+            refuse(world, UNANSWERED if sums["unanswered"] else self.misuse)
+        # Without a rerun, one rank's changed buffer counts as damage.
+        has_changed = sums["changed"] or is_one_ranks or sums["buffers"] == 1
+        if sums["unclear"] and not (sums["alarms"] or has_changed or exchange_failed(sums)):
+            sums["inexact"] = sum_unclear_again(world, exchange)
+        signs = {"alarms": sums["alarms"] or has_changed, "exchange": exchange_failed(sums)}
+        if reasons := reasons_in(signs):
+            parts.writer.exports.doubt_update()
+            finding = self._inquest(parts, reasons[0], bool(has_changed), bool(signs["exchange"]))
+            parts.response.to(finding, repairable=False)
+        parts.coverages.missed_a_message |= bool(sums["misfit"])
+        if sums["outliers"] or sums["infinite"] or sums["owed"]:
+            parts.gradients.owe_a_sample()
+        grade = Grade.sampled if sums["unseen"] or sums["owed"] else Grade.clean
+        return grade, exchange if exchange.left_out else None
+
+    def _inquest(self, parts: Parts, reason: str, has_changed: bool, wrong_sum: bool) -> Finding:
+        """As for a gradient that cannot be run again."""
+        calls, recorder = CallInquest(parts.witness, reason), self.recorder
+        changed = self.changed if has_changed else []
+        calls.unsteady = self.unsteady
+        calls.examine_calls(recorder.evidence if recorder and not changed else ())
+        both = recorder.contradictions if recorder and not changed else []
+        for turn in range(2 * calls.anyone(both)):
+            is_known = parts.world.chip.serial in calls.convicted
+            calls.examine_calls(() if is_known else both[turn:][:1])
+        if has_changed:  # All else may follow from that.
+            calls.examine_memory(changed)
+        elif wrong_sum:
+            calls.blame_exchange(self.exchange)
+            calls.beyond_gradient = True
+            calls.by_sample |= self.exchange.only_a_sample_sees_it(calls.anyone)
+        else:
+            is_known = parts.world.chip.serial in calls.convicted
+            unexplained = recorder and not (is_known or recorder.evidence_is_complete)
+            calls.suspect(recorder.alarm() if recorder else "", when=unexplained)
+        finding = parts.response.close(calls)
+        finding.spoiled = True
+        return finding
