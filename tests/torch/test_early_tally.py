@@ -16,7 +16,10 @@ from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.provenance.exports import record_of
 from replayaudit.torch.screen import sum_checksums
 from replayaudit.torch.step import early_tally
+from replayaudit.torch.step.stepper import Stepper
+from tests.torch import logged_jobs
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
+from tests.torch.test_replayers import ALL_MATCH, UNSEEN
 from tests.torch.test_rescued_updates import saved_state
 from tests.torch.test_whole_updates import sharded
 
@@ -218,3 +221,21 @@ def test_ranks_whose_work_changes_do_not_hang_and_keep_their_bits(tmp_path, how)
     got = run(tmp_path, uneven, how, **OPTIONS)
     assert (got.error, got.listed_suspects, got.recommended) == ("", set(), STEPS)
     assert got.states == run(tmp_path, uneven, how, audited=False).states
+
+
+def logged(me, *args):
+    early_tally.MIN_RANKS, go_ahead, steps = 2, Stepper._go_ahead, []
+
+    def noted(*args, **fields):
+        steps.append(NOW["step"])
+        return go_ahead(*args, **fields)
+
+    Stepper._go_ahead = noted
+    logged_jobs.job(me, *args)
+    assert {6, 7, 8} <= set(steps)
+
+
+@pytest.mark.parametrize("wrap", ["ddp", "fsdp"])
+def test_a_look_back_replays_steps_whose_totals_came_late(tmp_path, wrap):
+    assert not run(tmp_path, logged, wrap, 8, [("h1", UNSEEN, 6)]).error
+    assert logged_jobs.findings(logged_jobs.replay(tmp_path, wrap, 8)) == ALL_MATCH | {6: "differs"}
