@@ -11,6 +11,7 @@ import json
 import logging
 import pickle
 from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from statistics import mode
@@ -23,6 +24,7 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group import reporting
+from replayaudit.group.patterns import BLOCK_RANKS
 from replayaudit.group.shared_rounds import going_ahead, let_others_follow
 from replayaudit.group.world import World
 from replayaudit.job import PRIME
@@ -56,6 +58,8 @@ _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.
 #: What a lack of memory can raise.
 _SHORT = RuntimeError, MemoryError
 _MOST_GPUS = 128
+#: How many writers' files a rank opens at once, since each takes several trips to the storage.
+_OPEN_FILES = 16
 
 log = logging.getLogger("replayaudit")
 
@@ -366,10 +370,16 @@ def _write(world: World, path: Path, share: Snapshot) -> tuple[bytes, list[OSErr
     world.side_channel.barrier()
     with _warn_if_unwritable(path, errors):
         metadata.write(path, slots, world.side_channel, entries)
-        if rank == 0:
+        if rank == _sealer(world):
             persistently(seal)
     world.side_channel.barrier()
     return manifest, errors
+
+
+def _sealer(world: World) -> int:
+    """Writes the manifest, on rank 0's host. In a large job that overlaps with `.metadata`."""
+    chips = world.roster.chips
+    return int(len(chips) > BLOCK_RANKS and chips[1].host == chips[0].host)
 
 
 @contextlib.contextmanager
@@ -578,11 +588,24 @@ def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: An
             raise ValueError(f"its {name} has another shape, or was sharded in another way")
         if (part := local(tensors[name])).numel():
             wanted.setdefault(writer, {})[name if shared else f"rank.{rank}.{name}"] = part
-    for writer, parts in wanted.items():
-        with open(path / shards.file_name(writer), "rb") as file:
-            records = {record.key: record for record in shards.read_index(file).records}
-            for key in sorted(parts, key=lambda each: records[each].start):
-                values, part = shards.read(file, records[key]), parts[key]
-                if (values.dtype, values.shape) != (part.dtype, part.shape):
-                    raise ValueError(f"its {key} is {values.dtype} of shape {list(values.shape)}")
-                part.detach().copy_(values)
+    writers = list(wanted)
+    for batch in (writers[at : at + _OPEN_FILES] for at in range(0, len(writers), _OPEN_FILES)):
+        with contextlib.ExitStack() as files, ThreadPoolExecutor(len(batch)) as openers:
+            opened = openers.map(partial(_open_indexed, files, path), batch)
+            for writer, (file, records) in zip(batch, opened, strict=True):
+                _load_from(file, records, wanted[writer])
+
+
+def _open_indexed(
+    files: contextlib.ExitStack, path: Path, writer: int
+) -> tuple[BinaryIO, dict[str, Record]]:
+    file = files.enter_context(open(path / shards.file_name(writer), "rb"))  # noqa: SIM115
+    return file, {record.key: record for record in shards.read_index(file).records}
+
+
+def _load_from(file: BinaryIO, records: dict[str, Record], parts: dict[str, Tensor]) -> None:
+    for key in sorted(parts, key=lambda each: records[each].start):
+        values, part = shards.read(file, records[key]), parts[key]
+        if (values.dtype, values.shape) != (part.dtype, part.shape):
+            raise ValueError(f"its {key} is {values.dtype} of shape {list(values.shape)}")
+        part.detach().copy_(values)
