@@ -1,5 +1,6 @@
 """In a large job no rank waits for a quiet step's tally, and still no wrong step is saved."""
 
+import contextlib
 import threading
 import time
 from collections import Counter
@@ -200,6 +201,40 @@ def one_rank_lags(me, mark):
 def test_a_rank_that_leaves_the_sums_late_holds_nobody_up(tmp_path):
     got = run(tmp_path, one_rank_lags, tmp_path / "mark", **OPTIONS)
     assert (got.error, got.recommended) == ("", STEPS)
+
+
+def fails_after_its_post(me, who, mark):
+    """By then the others have committed step 5, and are about to leave step 6."""
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        if (me.rank, NOW["step"]) == (who, AT):
+            while len(list(mark.glob("updated-*"))) < 2:
+                time.sleep(0.01)
+            raise ArithmeticError
+
+    early_tally.MIN_RANKS, model = 2, DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with contextlib.suppress(ArithmeticError):
+        for rows in me.steps(model, optimizer, STEPS):
+            me.gradient(gradient, rows)
+            optimizer.step()
+            optimizer.zero_grad()
+            if NOW["step"] == AT:
+                (mark / f"updated-{me.rank}").touch()
+                while not (mark / "failed").exists():
+                    time.sleep(0.01)
+                raise ArithmeticError
+    if me.rank == who:
+        assert me.audit._stepper._leaving.is_known_to_be_sound
+        me.audit._world.side_channel.close()  # as its exit would
+        (mark / "failed").touch()
+
+
+@pytest.mark.parametrize("who", [0, 1])
+def test_a_rank_that_fails_after_its_post_learns_that_its_last_update_was_sound(tmp_path, who):
+    got = run(tmp_path, fails_after_its_post, who, tmp_path, **OPTIONS)
+    assert (got.error, got.listed_suspects, saved_steps(got)) == ("", set(), [0, 4])
 
 
 def uneven(me, how):

@@ -51,9 +51,8 @@ class EarlyTally:
 
     def post(self, is_in_time: bool = True) -> None:
         """Only the first call counts. It waits for no other rank's gradient."""
-        fields, self._fields = self._fields, None
-        if fields:
-            self.mine = fields(is_in_time)
+        if self._fields:  # If that raises, the script may go on, and the rank must still post.
+            self.mine, self._fields = self._fields(is_in_time), None
             self._sums = self.take(**self.mine)
 
     def read(self) -> Fields:
