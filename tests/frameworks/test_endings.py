@@ -14,6 +14,8 @@ from tests.torch import test_trainer_epochs as trainer
 RESTART = {"REPLAYAUDIT_RESUME": "recommended"}
 STOPS = "EarlyStopping('loss', min_delta=9.0, patience=1)"
 AVERAGES = "EMAWeightAveraging(decay=0.5)"
+EACH_STEP = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+VALIDATES = "def validation_step(self, *_):\n        self.log('v', 1.0)\n\n    def configure_"
 
 
 def fit_with(tmp_path, service, callback, ranks=1, **more):
@@ -84,23 +86,25 @@ def test_deepspeed_leaves_the_schedule_out_only_of_its_base(tmp_path, service):
 
 def ends_after_a_restart_in_a_last_batch(tmp_path, service, callback, validates_every):
     """The weights of the unbroken job, and of one that goes on from its first epoch's last step."""
-    validates = "def validation_step(self, *_):\n        self.log('v', 1.0)\n\n    def configure_"
     edits = {
-        "def configure_": validates,
+        "def configure_": VALIDATES,
         "shuffle=True))": "shuffle=False), DataLoader(TEXT[:2]))",
         "log_every_n_steps=1": f"check_val_every_n_epoch={validates_every}",
     }
-    saver = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
-    job, out = fit_with(tmp_path, service, f"{saver}, {callback}", **edits), tmp_path / "out"
+    return ends_of(
+        fit_with(tmp_path, service, f"{EACH_STEP}, {callback}", **edits), tmp_path / "out"
+    )
+
+
+def ends_of(job, out):
     for given in "", str(out / "step=1.ckpt"):
         if error := job.train(out, REPLAYAUDIT_RESUME=given)[0].error:
             pytest.fail(error)
         yield torch.load(out / "weights.pt")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning skips that epoch's end")
 @pytest.mark.parametrize(
-    ("callback", "validates_every"), [("EarlyStopping('v', patience=1)", 1), ("", 2)]
+    ("callback", "validates_every"), [("EarlyStopping('v', patience=1)", 1), ("", 2), (STOPS, 1)]
 )
 def test_a_restart_from_an_epochs_last_batch_has_the_unbroken_weights(
     tmp_path, service, callback, validates_every
@@ -109,9 +113,30 @@ def test_a_restart_from_an_epochs_last_batch_has_the_unbroken_weights(
     torch.testing.assert_close(*ends, rtol=0, atol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning takes another name")
-def test_training_that_was_given_up_leaves_nothing_under_the_name_of_the_last(tmp_path, service):
-    job = fit_with(tmp_path, service, "ModelCheckpoint(sys.argv[1], save_last=True)", 3)
+def test_a_restart_from_a_batch_makes_up_the_validation_that_followed_it(tmp_path, service):
+    edits = {
+        "def configure_": VALIDATES,
+        "limit_train_batches=2": "limit_train_batches=8, val_check_interval=2",
+        "shuffle=True))": "shuffle=True), DataLoader(TEXT[:2]))",
+    }
+    job = fit_with(tmp_path, service, f"{EACH_STEP}, EarlyStopping('v', patience=2)", **edits)
+    torch.testing.assert_close(*ends_of(job, tmp_path / "out"), rtol=0, atol=0)
+
+
+def test_another_runs_last_checkpoint_keeps_its_name(tmp_path, service):
+    job = fit_with(tmp_path, service, "ModelCheckpoint(sys.argv[1], save_last=True)")
+    job.train(out := tmp_path / "out")
+    before = (out / "last.ckpt").read_bytes()
+    other = {"REPLAYAUDIT_FOLDER": str(tmp_path / "other"), "REPLAYAUDIT_RUN": f"{job.run}-2"}
+    assert job.train(out, REPLAYAUDIT_RESUME="from-scratch", **other)[0].error == ""
+    assert (out / "last.ckpt").read_bytes() == before and (out / "last-v1.ckpt").exists()
+
+
+@pytest.mark.parametrize("how", ["True", "'link'", "True, save_weights_only=True"])
+def test_training_that_was_given_up_leaves_nothing_under_the_name_of_the_last(
+    tmp_path, service, how
+):
+    job = fit_with(tmp_path, service, f"ModelCheckpoint(sys.argv[1], save_last={how})", 3)
     job.train(out := tmp_path / "out", faults=[fault(2)], REPLAYAUDIT_REPORT_ONLY="1")
     anew = job.train(out, REPLAYAUDIT_RESUME="from-scratch", REPLAYAUDIT_HOST="new{rank}")
     if anew[0].error or not job.named:

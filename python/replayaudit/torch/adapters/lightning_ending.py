@@ -9,7 +9,7 @@ from typing import Any
 from unittest import mock
 
 
-def _callbacks(trainer: Any, *names: str) -> list[Any]:
+def stock_callbacks(trainer: Any, *names: str) -> list[Any]:
     stock = importlib.import_module("lightning.pytorch.callbacks")
     kinds = tuple(getattr(stock, name) for name in names)
     return [each for each in trainer.callbacks if isinstance(each, kinds)]
@@ -17,12 +17,12 @@ def _callbacks(trainer: Any, *names: str) -> list[Any]:
 
 def has_stopped_early(trainer: Any) -> bool:
     """Whether the loaded checkpoint was saved after `EarlyStopping` had said so."""
-    return any(each.stopping_reason.value for each in _callbacks(trainer, "EarlyStopping"))
+    return any(each.stopping_reason.value for each in stock_callbacks(trainer, "EarlyStopping"))
 
 
 def end_again(trainer: Any) -> None:
     """Calls the hooks of a training's start and end, but none that would save."""
-    loop, savers = trainer.fit_loop, _callbacks(trainer, "Checkpoint")
+    loop, savers = trainer.fit_loop, stock_callbacks(trainer, "Checkpoint")
     if loop.max_batches:
         others = [each for each in trainer.callbacks if each not in savers]
         with mock.patch.object(trainer, "callbacks", others):

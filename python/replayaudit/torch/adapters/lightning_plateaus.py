@@ -1,7 +1,8 @@
-"""Makes up the steps of `ReduceLROnPlateau` that Lightning loses at a restart.
+"""Makes up the validation, and the uses of its scores, that Lightning loses at a restart.
 
-It takes them after its checkpoints, and does not save their scores. It also skips the validation
-that follows a save in a batch's own hook, and the step at the end of any epoch that it restarts in.
+It skips the validation that follows a save in a batch's own hook, and after an epoch's last batch
+also `EarlyStopping` and the ranking of checkpoints. It steps `ReduceLROnPlateau` after its saves,
+does not save the scores, and skips the step at the end of any epoch that it restarts in.
 """
 
 import contextlib
@@ -9,10 +10,12 @@ import copy
 import functools
 import importlib
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 from unittest import mock
 
 import torch
+
+from replayaudit.torch.adapters.lightning_ending import stock_callbacks
 
 #: Under this key a checkpoint has `scores_due`.
 KEY = "replayaudit_plateau_scores"
@@ -23,7 +26,7 @@ TOTALS = "replayaudit_plateau_totals"
 
 
 class Restart:
-    """What a job that has `loaded` a checkpoint still owes its schedulers."""
+    """What a job that has `loaded` a checkpoint still owes its schedulers and callbacks."""
 
     def __init__(self, trainer: Any, loaded: Mapping[str, Any], may_end_batch: bool) -> None:
         self._trainer, self._due = trainer, loaded.get(KEY, {})
@@ -87,11 +90,15 @@ class Restart:
         stop_restarting(loop)
         loop.epoch_loop.on_iteration_done()
         loop.epoch_loop.on_advance_end(loop._data_fetcher)
-        if self.ends_epoch:  # Lightning skips its hooks, which may count on having seen a batch.
+        if self.ends_epoch:  # The script's own hooks may count on having seen a batch.
             loop.epoch_progress.increment_processed()
             self._give("epoch")
             names = {trainer.lr_scheduler_configs[index].monitor for index in self._due}
+            names |= {each.monitor for each in _stoppers(trainer) if each.strict}
             self.lacks_a_score = not names <= trainer.callback_metrics.keys()
+            for each in stock_callbacks(trainer, "EarlyStopping", "ModelCheckpoint"):
+                if each.monitor in trainer.callback_metrics:
+                    each.on_train_epoch_end(trainer, trainer.lightning_module)
             if not self.lacks_a_score:
                 loop.epoch_loop.update_lr_schedulers("epoch", update_plateau_schedulers=True)
             loop.epoch_progress.increment_completed()
@@ -127,14 +134,14 @@ def stop_restarting(loop: Any) -> None:
 def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
     """By interval and name, the scores that a restart needs and no validation will bring.
 
-    It is empty without such a scheduler, or if the job has lost a step. All ranks call it.
+    It is empty if the job may have lost a use of one. All ranks call it.
     """
-    loop, configs = trainer.fit_loop.epoch_loop, trainer.lr_scheduler_configs
+    loop = trainer.fit_loop.epoch_loop
     batches = loop.batch_progress.total
     if trainer.fit_loop.restarting or batches.processed != batches.ready:
         return {}
-    found: dict[str, dict[str, float]] = {}
-    for each in (each for each in configs if each.reduce_on_plateau):
+    found: dict[str, dict[str, float]] = {"epoch": {}}
+    for each in _uses(trainer):
         scores, in_hook = found.setdefault(each.interval, {}), batches.completed != batches.ready
         if each.interval == "step":
             is_due = (in_hook or trainer.validating) and (loop.batch_idx + 1) % each.frequency == 0
@@ -154,13 +161,32 @@ def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
 def totals(trainer: Any) -> dict[str, dict[str, torch.Tensor]]:
     """Within an epoch, each rank's running totals of the monitored scores. All ranks call it."""
     loop, found = trainer.fit_loop.epoch_loop, {}
-    names = {each.monitor for each in trainer.lr_scheduler_configs if each.reduce_on_plateau}
+    names = {each.monitor for each in _uses(trainer)}
     for key, each in () if loop.batch_progress.is_last_batch else loop._results.items():
         is_running = each.is_tensor and each.meta.on_epoch and not each.has_reset
         if is_running and names & {each.meta.name, each.meta.forked_name(False)}:
             rows = (trainer.strategy.all_gather(getattr(each, name)) for name in each._defaults)
             found[key] = dict(zip(each._defaults, (r.cpu().flatten() for r in rows), strict=True))
     return found
+
+
+class _Use(NamedTuple):
+    """What goes by a score, in the terms of a scheduler's configuration."""
+
+    monitor: str
+    interval: str = "epoch"
+    frequency: int = 1
+
+
+def _uses(trainer: Any) -> list[_Use]:
+    plateaus = (each for each in trainer.lr_scheduler_configs if each.reduce_on_plateau)
+    uses = [_Use(each.monitor, each.interval, each.frequency) for each in plateaus]
+    return uses + [_Use(each.monitor) for each in _stoppers(trainer)]
+
+
+def _stoppers(trainer: Any) -> list[Any]:
+    """Those that look at an epoch's end. The others look as a validation ends."""
+    return [e for e in stock_callbacks(trainer, "EarlyStopping") if e._check_on_train_epoch_end]
 
 
 def _comes_later(trainer: Any, name: str) -> bool:

@@ -42,7 +42,7 @@ from replayaudit.torch.verify.proof import Proof
 
 #: How the keys of a `Framework.remainder` begin that only follow a monitored metric.
 _SCORES = re.compile(
-    r"best_metric|callbacks\.EarlyStopping|ModelCheckpoint scores|replayaudit_plateau_scores"
+    r"best_metric|callbacks\.EarlyStopping|ModelCheckpoint scores|replayaudit_plateau_"
     r"|callbacks\..*\.(best_score|wait_count)$"
     r"|(scheduler|lr_schedulers\.\d+)\.(best|num_bad_epochs)$"
 )
