@@ -1,10 +1,12 @@
 """A monitored metric that does not repeat withdraws nothing. A wrong one still does."""
 
+import json
+from pathlib import Path
+
 import pytest
 
 from tests.generated.options import CHOICES
 from tests.generated.run import Run
-from tests.support.open_bugs import StillOpenError, promise
 
 #: A line of each script, and what makes its monitored metric depend on a variable.
 SHIFTS = {
@@ -110,12 +112,45 @@ trainer.add_callback(Stops())
 """
 
 
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="A proof leaves out `log_history`.")
-def test_a_wrong_score_in_trainers_log_is_not_proved(tmp_path, service):
+#: No proof up to step 8 can know that this one goes by the score.
+READS_IT_LATE = READS_THE_LOG.replace("= any(", "= state.global_step == 10 and any(")
+
+
+def run_that_reads_its_log(tmp_path, service, shift, lines=READS_IT_LATE):
     options = {name: each[0] for name, each in CHOICES["trainer"].items()}
     options |= {"kind": "trainer", "save": "epoch", "evaluate": "epoch"}
-    run = Run(tmp_path, service, options, {"trainer.train(": f"{READS_THE_LOG}trainer.train("})
-    assert not run.launch(SHIFT="1").error
-    run.verify(run.saves()[8], [{"SHIFT": "0"}] * 2)
+    run = Run(tmp_path, service, options, {"trainer.train(": f"{lines}trainer.train("})
+    assert not run.launch(SHIFT=shift).error
+    return run
+
+
+def scores_once_proved(run, step, shifts):
+    """The clean copy's. The verifier must have taken one try for each of the `shifts`."""
+    ends = run.verify(run.saves()[step], [{"SHIFT": each} for each in shifts])
+    assert (len(ends), ends[-1], run.withdrawn()) == (len(shifts), "", set())
+    state = json.loads(Path(run.copies()[step], "trainer_state.json").read_text())
+    return [each["eval_score"] for each in state["log_history"] if "eval_score" in each]
+
+
+def test_a_wrong_score_in_trainers_log_is_not_proved(tmp_path, service):
+    run = run_that_reads_its_log(tmp_path, service, "1", READS_THE_LOG)
+    *_, dissent = run.verify(run.saves()[8], [{"SHIFT": "0"}] * 2)
+    assert "eval_score of step 4 is 0.0" in dissent and 8 in run.withdrawn()
     states = tmp_path.glob("**/*-verified/*/trainer_state.json")
-    promise(not any('"eval_score": 1.0' in each.read_text() for each in states))
+    assert not any('"eval_score": 1.0' in each.read_text() for each in states)
+
+
+def test_a_wrong_score_that_is_yet_to_be_read_is_replaced_in_the_clean_copy(tmp_path, service):
+    run = run_that_reads_its_log(tmp_path, service, "1")
+    assert scores_once_proved(run, 4, "00") == [0]
+    assert scores_once_proved(run, 8, "1") == [0, 1]
+    assert not run.launch(SHIFT="0", REPLAYAUDIT_RESUME=run.copies()[4]).error
+    assert 12 in run.saves()  # The wrong score would have stopped it.
+
+
+def test_a_verifiers_own_wrong_score_does_not_get_into_the_log(tmp_path, service):
+    assert scores_once_proved(run_that_reads_its_log(tmp_path, service, "0"), 8, "10") == [0, 0]
+
+
+def test_a_logged_score_that_does_not_repeat_keeps_nothing_from_being_proved(tmp_path, service):
+    assert scores_once_proved(run_that_reads_its_log(tmp_path, service, "0"), 4, "12") == [2]

@@ -167,6 +167,13 @@ class CopyToProve:
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
+        if logged := foreign.as_rank_0_sees(world, lambda: framework.other_scores(self.path)):
+            used = [each for each, is_used in logged.items() if is_used]
+            differs = f"the verifier's {(used or [*logged])[0]}"
+            again = f"all steps match, but {differs}; it must be computed again"
+            self.proof.refuse_unless_it_repeats(world, draw(repr(used)), again, _UNREPEATABLE)
+            if used:
+                self.proof.compare_ends(world, differs, result)
         self._matched = pending
         return True
 
