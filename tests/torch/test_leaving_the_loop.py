@@ -321,6 +321,7 @@ def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_p
     for step in 3, 4:
         left = train(step, 0, warms_up)
         assert (left.error, left.recommended) == ("", step)
+    assert train(5, 0, warms_up).error == ""
     last = train(None, 0, warms_up)
     assert (last.error, list(last.states)) == ("", [5, 6])
     assert last.first_difference(train(None, 0, warms_up, audited=False)) is None
@@ -339,9 +340,9 @@ def test_the_checkpoint_before_a_left_turn_is_kept_for_the_restart(tmp_path, war
 
 def test_jobs_that_are_shorter_than_the_time_between_checkpoints_advance(tmp_path):
     train = partial(run, tmp_path, leaves_after, ranks=1, checkpoint_every=10)
-    assert [min(train(step).states) for step in (3, 3, 5)] == [1, 1, 4]
+    assert [min(train(step).states) for step in (3, 3, 3, 4, 5)] == [1, 1, 1, 3, 4]
     last = train(None)
-    assert (list(last.states), last.first_difference(train(None, audited=False))) == ([6], None)
+    assert (list(last.states), last.first_difference(train(None, audited=False))) == ([5, 6], None)
 
 
 @pytest.mark.xfail(raises=StillOpenError, strict=True, reason="The turn may not have been whole.")
@@ -351,12 +352,11 @@ def test_a_job_that_leaves_at_a_turns_end_repeats_no_step(tmp_path):
     promise(min(train(None).states) == 4)
 
 
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="No whole turn has shown the change.")
 def test_a_change_that_two_breaks_in_the_second_step_have_skipped_is_not_lost(tmp_path):
     train = partial(run, tmp_path, leaves_before_a_clamp, ranks=1, checkpoint_every=10)
     train(2), train(2)
     again = train(None)
-    promise(again.error or again.first_difference(train(None, audited=False)) is None)
+    assert (again.error, again.first_difference(train(None, audited=False))) == ("", None)
 
 
 def test_a_change_that_two_breaks_in_a_row_have_skipped_is_not_lost(tmp_path):
@@ -370,7 +370,10 @@ def test_a_rate_that_has_changed_by_hand_before_may_have_missed_a_change(tmp_pat
     train = partial(run, tmp_path, leaves_after, ranks=2)
     assert train(3, 2).error == ""
     assert train(4, 2).error == ""  # It has not changed in this start.
-    assert "the optimizer's settings may have missed" in train(None, 2).error
+    [left] = tmp_path.rglob("run/attempt-*-step-4")
+    assert "the optimizer's settings may have missed" in train(None, 2, resume=left).error
+    last = train(None, 2)
+    assert (last.error, last.first_difference(train(None, 2, audited=False))) == ("", None)
 
 
 def test_a_first_change_by_hand_that_a_break_has_skipped_is_not_lost(tmp_path):

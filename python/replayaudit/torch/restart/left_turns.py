@@ -6,17 +6,15 @@ proved and delivered, but a restart goes back to the one before, unless all step
 """
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler
 
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there
-from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.state.objects import whole_fingerprint
 from replayaudit.torch.state.training import State
@@ -36,8 +34,8 @@ class Left(NamedTuple):
     rare: str
     #: Whether steps were left to do, or the script was interrupted.
     is_early: bool = False
-    #: Whether the job before had left its loop too, and no whole turn has been saved since. Jobs
-    #: that are shorter than the time between checkpoints would never advance by going back.
+    #: Whether the job before had left its loop too, and no checkpoint has been due since. Such
+    #: short jobs would never advance, so the next also saves after 1, 2, 4 and so on of its steps.
     is_again: bool = False
 
     @classmethod
@@ -57,39 +55,18 @@ class Left(NamedTuple):
     def way_back(self, world: World, path: Path) -> Path | None:
         """The checkpoint that a restart takes in place of that one, if any. All ranks call it."""
         before = path.parent / self.previous
-        must = self.is_early and not self.is_again
-        is_usable = must and as_rank_0_sees(world, lambda: _is_whole(before))
+        is_usable = self.is_early and as_rank_0_sees(world, lambda: _is_whole(before))
         return before if is_usable else None
 
     def refusal(self, path: Path, must_go_back: bool) -> str:
         """Why a job must take no step from that checkpoint, or ""."""
-        doubted = self.rare or "its state" * (self.is_early and not self.is_again)
+        doubted = self.rare or "its state" * self.is_early
         accept = "If it leaves only at the end of its body, set REPLAYAUDIT_RESUME to that path. "
         return doubted and (
             f"the script left its loop in the last step of {path}, and {doubted} may have missed "
             f"a change. {'' if must_go_back else accept}To go back, set REPLAYAUDIT_RESUME to "
             f"{path.parent / self.previous}"
         )
-
-
-class Writes:
-    """Whether a left turn lacks the write to the weights that each whole one had, as a clamp."""
-
-    def __init__(self) -> None:
-        self._is_usual: bool | None = None
-        self.are_missing = False
-
-    def note(self, weights: Iterable[Tensor] | None, was_left: bool) -> None:
-        """Call it as a turn ends. A write clears the flag that the optimizer's step left on each.
-
-        Give None if that cannot be seen, as in a sample. See screen/held.py.
-        """
-        parts = (each for each in internals.locals_of(weights or ()) if each.numel())
-        has_written = not all(map(internals.is_copy_on_write, parts))
-        if was_left:
-            self.are_missing = bool(self._is_usual) and not has_written
-        elif weights is not None:
-            self._is_usual = has_written and self._is_usual is not False
 
 
 def unchanged(state: State, began: Mapping[str, Any], first_settings: int) -> str:
