@@ -23,7 +23,6 @@ def test_megatron_begins_again_when_told_to(tmp_path, service):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="Its mask is made between steps.")
 def test_torchtitan_with_a_large_block_mask_is_cleared(tmp_path, service):
     job = Titan(tmp_path, service)
     job.config, tokens = "llama_with_flex_attention", 1056
@@ -33,13 +32,10 @@ def test_torchtitan_with_a_large_block_mask_is_cleared(tmp_path, service):
         "training.num_tokens_per_train_step": job.ranks * tokens,
     }
     assert job.errors(**LOGGED) == {""}
-    found = look_back_on(job, job.errors, 2)[2]
-    assert found == "matches" or "too large to replay" in found
-    promise(found == "matches")
+    assert look_back_on(job, job.errors, 2)[2] == "matches"
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="It ends at the last checkpoint.")
 def test_a_look_back_clears_the_steps_of_torchtitans_final_model(tmp_path_factory, service):
     job, other = (Titan(tmp_path_factory.mktemp(each), service) for each in ("job", "other"))
     assert job.errors(**LOGGED) == {""}
@@ -54,4 +50,4 @@ def test_a_look_back_clears_the_steps_of_torchtitans_final_model(tmp_path_factor
     [notes] = job.root.rglob("logged")
     said = service.command("look-back", notes.parent, "--", *replayer, timeout=900)
     assert said.returncode == 0, said.stderr
-    promise(not list(job.output.rglob("*IN-DOUBT*")))
+    assert not list(job.output.rglob("*IN-DOUBT*"))

@@ -154,7 +154,27 @@ def test_messages_that_the_audit_would_not_see_are_refused(tmp_path, service):
 def test_a_weight_that_gets_no_gradient_spoils_no_checkpoint(job):
     job.config = "llama_with_an_idle_weight"
     assert job.errors({"training.steps": 4}) == {""}
-    assert job.grades == {"step-3": "screened"}
+    assert job.grades == {"step-3": "screened", "step-4": "screened"}
+
+
+def test_a_restart_at_the_end_writes_the_final_model_that_a_kill_has_cost(job, unaudited):
+    assert job.errors() == {""}
+    shutil.rmtree(job.output / "checkpoint/step-8")
+    assert job.errors() == {""}
+    assert job.outcome() == unaudited
+    last = str(job.output / "checkpoint/replayaudit-whole/step-8")
+    assert job.errors(REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}") == {""}
+    assert job.grades["step-8"] == "clean"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("split", ["", "stages"])
+def test_a_repair_makes_its_block_masks_again(tmp_path_factory, service, split):
+    plain, job = (Titan(tmp_path_factory.mktemp("job"), service, split) for _ in range(2))
+    plain.config = job.config = "llama_with_flex_attention"
+    assert job.errors(faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.outcome() == outcome_unaudited(plain)
 
 
 def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(job, unaudited):
@@ -211,7 +231,7 @@ def test_a_run_with_an_initial_load_restarts_from_its_own_checkpoints(job, unaud
     assert "has resumed after step 3 without the audit" in error
     for _ in range(2):
         assert other.errors(recipe) == {""}
-    assert other.grades == {"base": "screened", "step-6": "screened"}
+    assert other.grades == dict.fromkeys(["base", "step-6", "step-8"], "screened")
     assert other.outcome()[0] == unaudited[0]
 
 

@@ -3,11 +3,13 @@
 import contextlib
 import copy
 import functools
+import logging
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from unittest import mock
 
+import torch
 from torch.distributed.checkpoint.api import CheckpointException
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.distributed.pipeline_parallel import prepare_pipeline_schedule_for_cuda_graph
@@ -21,8 +23,10 @@ from replayaudit.torch import adapters
 from replayaudit.torch.adapters import reporters
 from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.capture.collectives import note_shared_batch
+from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.history.scores import reported_by
+from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.kernels.operator import is_deterministic
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.state.formats import Distributed
@@ -35,6 +39,10 @@ _OWN_TRANSPORT = {
     *("AsyncColumnParallelLinear", "AsyncRowParallelLinear", "DistMoeRoutedExperts"),
     *("DeepEPTokenDispatcher", "HybridEPTokenDispatcher"),
 }
+#: Beside the checkpoints: a whole one for a last step whose own has only the weights.
+_WHOLE = "replayaudit-whole"
+#: A key of `StepLog.setup`. A run without it keeps its way, since its batches have other digests.
+_MASKS_IN_STEP = "block masks are made within the step"
 
 
 def install(**options: Any) -> None:
@@ -48,9 +56,19 @@ def install(**options: Any) -> None:
             train(trainer)
             if adapter.audit.verifying:  # `train` has swallowed the audit's own SystemExit.
                 raise SystemExit(0)
+            adapter.export_if_killed_before()
             adapter.finish()
 
     Trainer.train = audited
+
+
+class _Batch(NamedTuple):
+    """Stands for a `TrainingMicrobatch`. Preprocessing takes its inputs apart."""
+
+    inputs: dict[str, Any]
+
+    def to_input_dict(self, *_: Any, **__: Any) -> dict[str, Any]:
+        return dict(self.inputs)
 
 
 class AuditedTitan(Framework):
@@ -71,10 +89,11 @@ class AuditedTitan(Framework):
         options = adapters.with_defaults(options, self._config.dump_folder)
         if self._checkpointer and "dataloader" in self._checkpointer.exclude_from_loading:
             options = {"check_data": False} | options  # The user has asked for other data.
+        self._folder = Path(options["folder"])
         self.audit = audit_for(self, self._engine.device, options)
         self._position: dict[str, Any] = {}
         self._weights_from: list[str] = []
-        self._finished = False
+        self._finished = self._resumed_whole = self._masks_in_step = False
         # A mesh over all ranks uses the default group, which does not say what it is for.
         if (split := self._engine.parallelism_context).cp_enabled:
             note_shared_batch(split.get_mesh("cp").get_group())
@@ -84,6 +103,7 @@ class AuditedTitan(Framework):
         wrapped = [
             (self._engine, "load_checkpoint"),
             (self._trainer, "train_step"),
+            (self._engine, "_preprocess_microbatch_groups"),
             (self._engine, "_run_forward_backward"),
             (self._engine, "optim_step"),
             (self._trainer.metrics_processor, "log"),
@@ -153,8 +173,7 @@ class AuditedTitan(Framework):
             return "a step is run again; turn off training.preprocess_microbatch_groups_lazily"
         if config.training.enable_cpu_offload or config.optim.ema or config.sdc_replayer:
             return "turn off training.enable_cpu_offload, optim.ema and sdc_replayer"
-        modules = (each for part in engine.model_parts for each in part.modules())
-        kinds = {kind.__name__ for each in modules for kind in type(each).__mro__}
+        kinds = self._kinds_of_modules()
         if hidden := kinds & _OWN_TRANSPORT:
             return f"{min(hidden)} hides its messages; remove the transform that adds it"
         if "FlexInnerAttention" in kinds and is_deterministic() and not config.debug.deterministic:
@@ -169,12 +188,18 @@ class AuditedTitan(Framework):
         whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
         return url_among(folder=checkpointer.folder, initial_load_path=whole)
 
+    def _kinds_of_modules(self) -> set[str]:
+        modules = (each for part in self._engine.model_parts for each in part.modules())
+        return {kind.__name__ for each in modules for kind in type(each).__mro__}
+
     def _path(self, step: int) -> Path:
         return Path(self._checkpointer._create_checkpoint_id(step))
 
     def load_checkpoint(self, load: Callable[[], bool]) -> bool:
         engine, checkpointer = self._engine, self._checkpointer
+        self._masks_in_step = self.audit.any_rank("FlexInnerAttention" in self._kinds_of_modules())
         loaded = self._resume() if checkpointer else load()
+        self.restart_rules = (_MASKS_IN_STEP,) * self._masks_in_step
         if checkpointer:  # Or saving would add state, unchecked, for weights without a gradient.
             engine.optim.optimizers.state_dict()
         state = engine.model_parts, engine.optim.optimizers, engine.num_completed_steps
@@ -197,6 +222,9 @@ class AuditedTitan(Framework):
             else None
         )
         path = self.audit.resume_point(self._path(asked) if asked >= 0 else whole, newest)
+        if self._masks_in_step:
+            self._masks_in_step = not self.audit.any_rank(self._made_masks_before_steps(path))
+        self._resumed_whole = bool(path and path.parent.name == _WHOLE)
         if not (path or whole):
             assets = checkpointer.initial_load_in_hf and self._config.hf_assets_path
             self._weights_from = [initial or assets] if initial or assets else []
@@ -205,6 +233,15 @@ class AuditedTitan(Framework):
         folder = str(path.parent) if path else checkpointer.folder
         with mock.patch.multiple(checkpointer, folder=folder, _find_load_step=lambda: -1):
             return bool(checkpointer.load(step=step))
+
+    def _made_masks_before_steps(self, resumed: Path | None) -> bool:
+        run = self.audit.log_of_next_step
+        if resumed and not (self.audit.verifying or torch.distributed.get_rank()):
+            with contextlib.suppress(OSError, ValueError, KeyError):
+                saved = ownership.lineage_in(ownership.manifest_of(resumed))
+                name = f"attempt-{saved.attempt}-step-{saved.step}"
+                run = StepLog.read(self._folder, name, 0)
+        return bool(run and _MASKS_IN_STEP not in run.setup)
 
     def _note_position(self) -> None:
         """Copies the data loader's state between steps, in case a rescue checkpoint needs it."""
@@ -216,14 +253,45 @@ class AuditedTitan(Framework):
         self.audit.begin_step()
         step(batches)
 
+    def _preprocess_microbatch_groups(
+        self, prepare: Callable[..., Any], groups: Any, global_routing_token_counts: Any
+    ) -> Any:
+        """Puts it off until the step if it makes a block mask, which is too large to be logged."""
+        if not self._masks_in_step:
+            return prepare(groups, global_routing_token_counts=global_routing_token_counts)
+        engine, tokens = self._engine, self._config.training.num_tokens_per_microbatch_per_dp_rank
+        engine.ntokens_seen += sum(map(len, groups)) * (tokens // engine.parallelism_context.cp)
+        inputs = [
+            [each.to_input_dict(engine.device, non_blocking=True) for each in g] for g in groups
+        ]
+        return {"inputs": inputs, "routed": global_routing_token_counts}
+
+    def _prepared(self, groups: Any) -> Any:
+        """Does what was put off, if anything. A replayer may be given either form."""
+        if not isinstance(groups, dict):
+            return groups
+        engine, routed = self._engine, groups["routed"]
+        prepare = functools.partial(
+            engine._preprocess_microbatch_group, global_routing_token_counts=routed
+        )
+        with mock.patch.object(engine, "ntokens_seen", 0):
+            return [prepare(list(map(_Batch, each))) for each in groups["inputs"]]
+
     def _run_forward_backward(self, run: Callable[..., Any], groups: Any, tokens: Any) -> Any:
         """Runs all of a step's micro-batches.
 
         It is safe to repeat: TorchTitan's own replayer does.
         """
         if self._engine.parallelism_context.pp_enabled:
-            self._learn_shapes(groups[0], tokens)
-        result = self.audit.micro_batch(run, groups, tokens)
+            first = (
+                groups | {"inputs": [groups["inputs"][0][:1]]} if self._masks_in_step else groups
+            )
+            self._learn_shapes(self._prepared(first)[0], tokens)
+
+        def micro_batch(groups: Any, tokens: Any) -> Any:
+            return run(self._prepared(groups), tokens)
+
+        result = self.audit.micro_batch(micro_batch, groups, tokens)
         repaired = self.audit.end_gradient()
         return repaired[0] if repaired else result
 
@@ -256,6 +324,8 @@ class AuditedTitan(Framework):
         if not checkpointer._should_save(step, last_step):
             return False
         if last_step and checkpointer.last_save_model_only:
+            if not (self.audit.report_only or self._finished):
+                self._save_whole(save, step)
             # No job can resume from weights alone, so they get no certificate. They are written
             # only once the last update has been checked.
             self.finish()
@@ -268,6 +338,23 @@ class AuditedTitan(Framework):
             checkpointer.maybe_wait_for_staging()  # A rerun or a repair may write what it copies.
             pending.future = checkpointer.save_future
         return saved
+
+    def _save_whole(self, save: Callable[..., bool], step: int) -> None:
+        """Only a checkpoint lets a proof or a look back reach the final model's last steps."""
+        aside = {"folder": str(self._path(step).with_name(_WHOLE)), "last_save_model_only": False}
+        with mock.patch.multiple(self._checkpointer, **aside, last_save_in_hf=False):
+            try:
+                self.save(save, step, last_step=True)
+            except CheckpointException as error:  # All ranks get it. The weights may still fit.
+                logging.getLogger("replayaudit").error("the last step gets no grade: %r", error)
+
+    def export_if_killed_before(self) -> None:
+        """TorchTitan saves nothing if it resumes at its end, but the weights may be missing."""
+        step = self._engine.num_completed_steps
+        is_due = self._resumed_whole and not self._finished and step == self._config.training.steps
+        if is_due and self._checkpointer.last_save_model_only:
+            self.finish()
+            self._checkpointer.save(step, last_step=True)
 
     def put(self, delete_later: Callable[[str | None], None], path: str | None) -> None:
         """All that TorchTitan deletes goes through this queue, also what it takes for abandoned."""
