@@ -123,6 +123,24 @@ def test_a_restart_from_a_batch_makes_up_the_validation_that_followed_it(tmp_pat
     torch.testing.assert_close(*ends_of(job, tmp_path / "out"), rtol=0, atol=0)
 
 
+def test_the_best_model_of_a_clean_copy_is_kept_once_it_is_overtaken(tmp_path, service):
+    scores = "-self.global_step if self.global_step > 2 else self.global_step"
+    edits = {
+        "def configure_": VALIDATES.replace("1.0", f"float({scores})"),
+        "shuffle=True))": "shuffle=True), DataLoader(TEXT[:2]))",
+        "max_epochs=3": "max_epochs=int(os.environ.get('EPOCHS', 2))",
+    }
+    savers = (
+        "ModelCheckpoint(sys.argv[1], 'best-{step}', 'v'), ModelCheckpoint(sys.argv[1], '{step}')"
+    )
+    job, out = fit_with(tmp_path, service, savers, 2, **edits), tmp_path / "out"
+    job.train(out)
+    order = {"REPLAYAUDIT_VERIFY": str(out / "step=2.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(out, **order)[0].error == ""
+    assert job.train(out, EPOCHS="8", **RESTART)[0].error == ""
+    assert (out / "best-step=1.ckpt").exists()
+
+
 def test_another_runs_last_checkpoint_keeps_its_name(tmp_path, service):
     job = fit_with(tmp_path, service, "ModelCheckpoint(sys.argv[1], save_last=True)")
     job.train(out := tmp_path / "out")

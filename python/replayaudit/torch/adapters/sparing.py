@@ -7,13 +7,15 @@ import contextlib
 import os
 import re
 import shutil
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
 from replayaudit.digest import digest
 from replayaudit.record import checkpoint
 from replayaudit.record.files import delete_file, files_in, make_folder, read_file, write_file
+from replayaudit.torch.checkpoint.keeping import PREVIOUS
+from replayaudit.torch.checkpoint.ownership import is_audited
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.imports import wrap_in_place
 
@@ -50,6 +52,18 @@ def spare_needed_saves(audit: object, folder: Path | str) -> None:
         return None
 
     wrap_in_place(shutil.rmtree, delete)
+
+
+def ways_back(
+    protects: Callable[[Path], bool], folder: Path, homes: Collection[Path], names: str
+) -> Iterator[Path]:
+    """The checkpoints that a restart may go on from: in their `homes`, moved aside, or as copies.
+
+    What such a one takes for the best model must be kept too. `folder` is the run's.
+    """
+    aside = (each for home in homes for each in files_in(home / PREVIOUS, "step-*"))
+    for place in *homes, *aside, *files_in(folder, "attempt-*-verified*"):
+        yield from (each for each in files_in(place, names) if is_audited(each) and protects(each))
 
 
 def _is_in_a_series(save: Path, saved_to: Collection[Path]) -> bool:
