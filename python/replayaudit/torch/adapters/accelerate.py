@@ -291,8 +291,8 @@ class AuditedAccelerator(Framework):
             return load(str(asked) if asked else input_dir, *args, **kwargs)
         path = self.audit.resume_point(asked, newest=not input_dir)
         # Most scripts work out their place in the data from the name that they asked for.
-        if input_dir and asked:
-            self.audit.insist_on(asked)
+        if asked:
+            self.audit.insist_on(asked, may_differ=not input_dir)
         self.audit.refuse("" if path else "to start again, the script must not load a state")
         load(str(path) if path else input_dir, *args, **kwargs)
         self._loaded_draws = torch.get_rng_state()

@@ -27,6 +27,7 @@ from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.adapters.sparing import spare_needed_saves
 from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.imports import wrap_in_place
 from replayaudit.torch.lookback.replayer import Replayer
 from replayaudit.torch.replay.arguments import Plan
@@ -168,6 +169,8 @@ class AuditedLoop(Framework):
         atexit.register(self.audit.close)
         spare_needed_saves(self.audit, options["folder"])
         self.audit.refuse(self._unsupported())
+        if isinstance(self.audit, FrameworkAudit):
+            self.audit.expect_a_look_for_saves()
         optimizer.step = functools.partial(self.step, optimizer.step)
         last = self._models[-1]
         last.zero_grad_buffer = functools.partial(self.zero_grad_buffer, last.zero_grad_buffer)
@@ -221,12 +224,12 @@ class AuditedLoop(Framework):
         if not self._optimizer or self._only_reads:  # such as pretrained weights
             self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
-        if isinstance(self.audit, Replayer):  # It gets its weights from the log.
+        if not isinstance(self.audit, FrameworkAudit):  # A replayer gets its weights from the log.
             return _unasked(call["checkpoint_dir"]) | _as_if_loaded(call["sharded_state_dict"])
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
         path = self.audit.resume_point(call["checkpoint_dir"], newest=None)
-        self.audit.refuse("" if path else "to start again, the script must not load a checkpoint")
+        self.audit.insist_on(Path(call["checkpoint_dir"]), may_differ=True)
         # By default all jobs in one working directory are one run, which may be a mistake.
         guessed = not adapters.chosen_folder(self._options)
         if guessed and path and not self.audit.verifying:

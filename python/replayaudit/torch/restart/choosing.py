@@ -55,6 +55,10 @@ def is_ordered(settings: TorchSettings) -> bool:
     return given not in ("", "recommended")
 
 
+def is_told_to_begin_again(settings: TorchSettings) -> bool:
+    return _given(settings) == FROM_SCRATCH
+
+
 def choose(
     world: World,
     settings: TorchSettings,

@@ -1,25 +1,35 @@
-"""Recoveries of the frameworks that take more training or help than they should."""
+"""Recoveries of the frameworks take no more training or help than they must."""
 
 import json
 import sys
 
 import pytest
 
+from tests.frameworks import test_accelerate
 from tests.frameworks.test_look_back import LOGGED
 from tests.frameworks.test_megatron import Megatron
 from tests.frameworks.test_titan import Titan
-from tests.support.framework_jobs import fault
-from tests.support.open_bugs import StillOpenError, promise
+from tests.support.framework_jobs import Job, fault
 from tests.torch.logged_jobs import look_back_on
 
 
-@pytest.mark.xfail(raises=StillOpenError, strict=True, reason="The script loads its last save.")
 def test_megatron_begins_again_when_told_to(tmp_path, service):
     job = Megatron(tmp_path, service, ranks=2)
     assert job.errors() == {""}
-    [error] = job.errors(REPLAYAUDIT_RESUME="from-scratch")
-    assert not error or "must not load a checkpoint" in error
-    promise(not error)
+    whole, others = job.outcome(), {"seed": "8", "latest-of-another": "iter_9"}
+    (job.output / "log.jsonl").unlink()
+    for name, text in others.items():
+        (job.output / name).write_text(text)
+    assert job.errors(REPLAYAUDIT_RESUME="from-scratch") == {""}
+    assert job.outcome() == whole and all((job.output / name).exists() for name in others)
+
+
+def test_a_script_that_has_found_its_saves_begins_again_at_its_next_start(tmp_path, service):
+    job = Job(tmp_path, service, test_accelerate.SCRIPT, test_accelerate.noting_weights, ranks=2)
+    whole = job.train(out := tmp_path / "out")
+    [error] = test_accelerate.errors(job.train(out, REPLAYAUDIT_RESUME="from-scratch"))
+    assert "out of its sight" in error
+    assert job.train(out, REPLAYAUDIT_RESUME="from-scratch") == whole
 
 
 @pytest.mark.slow
