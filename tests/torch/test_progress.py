@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -66,6 +67,39 @@ def test_a_slow_rescue_outlasts_the_grace(tmp_path, service):
     assert (tmp_path / f"run/attempt-1-step-{NAMED_STEP - 1}/manifest.json").exists()
 
 
+def leave_when_told():
+    """In its first start, rank 1 alone gets a signal. All then leave their loop, and exit with 0."""
+    os.environ["REPLAYAUDIT_HOST"], told = f"h{os.environ['RANK']}", torch.zeros(())
+    signal.signal(signal.SIGTERM, lambda *_: told.fill_(1))
+    torch.manual_seed(0)
+    torch.distributed.init_process_group("gloo")
+    model = nn.parallel.DistributedDataParallel(nn.Linear(8, 8))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    audit = Audit(model, optimizer, run="r", folder="run", checkpoint_every=2)
+    gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
+    for done in (steps := audit.steps(6)):
+        if (done, os.environ["RANK"]) == (3, "1") and not Path("told").exists():
+            Path("told").touch()
+            signal.raise_signal(signal.SIGTERM)
+        torch.distributed.all_reduce(told)
+        if told:
+            audit.finish()
+            break
+        gradient(torch.ones(8, 8))
+        optimizer.step()
+        optimizer.zero_grad()
+    steps.close()
+    torch.distributed.destroy_process_group()
+
+
+def test_a_job_that_a_signal_has_ended_with_0_is_started_again(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(SCRIPT.replace("train", "leave_when_told"))
+    env = os.environ | Job(tmp_path, service, None).env | {"PYTHONPATH": str(EXAMPLES.parent)}
+    words = "supervise", "r", "--hosts=h0,h1,h2", "--need=3", "--grace=5s", "--folder=run"
+    done = service.command(*words, "--", *TORCHRUN, script, env=env, cwd=tmp_path, timeout=600)
+    assert done.returncode == 0 and list(tmp_path.glob("run/attempt-2-step-6")), done.stderr
+
+
 @pytest.mark.parametrize(("then", "note"), [("pass", ["2 5 0 exited"]), ("1 / 0", [])])
 def test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, then, note):
     script = f"""
@@ -77,6 +111,12 @@ Progress(pathlib.Path(), lambda: Lineage(attempt=2, step=5))
     assert [each.read_text() for each in tmp_path.glob("progress")] == note
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the script's end")
-def test_a_script_that_exits_with_1_is_not_noted_to_have_ended_well(tmp_path):
-    test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, "exit(1)", [])
+@pytest.mark.parametrize("then", ["exit(1)", "raise SystemExit('no')"])
+def test_a_script_that_exits_with_1_is_not_noted_to_have_ended_well(tmp_path, then):
+    test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, then, [])
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_script_that_exits_with_0_is_noted_to_have_ended_well(tmp_path):
+    note = ["2 5 0 exited"]
+    test_only_a_script_that_raises_nothing_is_noted_to_have_exited(tmp_path, "exit(0)", note)
