@@ -43,6 +43,8 @@ HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to s
 #: In a run's folder: for each save that a script has asked for, the last attempt to save till then.
 _NAMED = "asked-for"
 _GRADES = "clean", "screened", "sampled"
+#: By the run's folder, the step at which this process has last finished a phase of training.
+phase_ends: dict[Path, int] = {}
 
 log = logging.getLogger("replayaudit")
 
@@ -74,8 +76,10 @@ def choose(
     Raises SetupError if the run has checkpoints and none can be trusted.
     """
     refuse(world, _two_orders(settings), when=not settings.report_only)
+    is_next = world.folder.path in phase_ends and not settings.report_only
+    chosen = Use.NEXT_PHASE if is_next else Use.CHOSEN
     if is_ordered(settings) and (since := _saved_since_the_order(world, settings, asked, origin)):
-        return since, Use.CHOSEN
+        return since, chosen
     if is_ordered(settings):
         given = _given(settings)
         return None if given == FROM_SCRATCH else where_saved(Path(given)), Use.NAMED
@@ -86,7 +90,7 @@ def choose(
         world, lambda: _look_up(world, settings, asked, newest, origin)
     )
     refuse(world, problem)
-    return Path(path) if path else None, Use.NAMED if is_named else Use.CHOSEN
+    return Path(path) if path else None, Use.NAMED if is_named else chosen
 
 
 def _saved_since_the_order(
@@ -305,7 +309,12 @@ def _look_up(
         return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}", False
     if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
-    path, problem = _ask(world, settings, _acceptable(settings, last))
+    # The service may not have heard of the last phase's end yet, and would offer an older one.
+    end = outage.last_checkpoint(world, settings) if world.folder.path in phase_ends else None
+    if end and own_lineage(world, end) and foreign.is_sound(end):
+        path, problem = str(end), ""
+    else:
+        path, problem = _ask(world, settings, _acceptable(settings, last))
     offered = own_lineage(world, Path(path)) if path and is_new_name else None
     if own and offered and own.step < offered.step and led_to(own, offered):
         return str(asked), "", True  # The script goes back on purpose, which no restart does.

@@ -35,6 +35,8 @@ class Use(enum.Enum):
     NAMED = enum.auto()
     #: To go on from it, as the audit has chosen. That choice has heeded its grade and its doubts.
     CHOSEN = enum.auto()
+    #: To go on from it in the script's next phase, as if the one before had never ended.
+    NEXT_PHASE = enum.auto()
     #: To begin at step 0 with its weights.
     WEIGHTS = enum.auto()
     #: To end with its weights, as the best model.
@@ -47,7 +49,7 @@ def vet(world: World, settings: TorchSettings, path: Path, use: Use) -> Grade:
     Returns the best grade that a job can keep once it has loaded it. Raises SetupError if it must
     not, with a way on. The files of one that the job can fall back from are left to fallback.py.
     """
-    grade, resumes = foreign.earlier_grade(world, path), use in (Use.NAMED, Use.CHOSEN)
+    grade, resumes = foreign.earlier_grade(world, path), use not in (Use.WEIGHTS, Use.RESULT)
     if use == Use.RESULT and foreign.has_manifest(world, path):
         changed = f"{path} does not hold the state that the ranks verified"
         refuse(world, changed, when=foreign.find_damage(world, path))
