@@ -68,7 +68,7 @@ def test_a_slow_rescue_outlasts_the_grace(tmp_path, service):
 
 
 def leave_when_told():
-    """In its first start, rank 1 alone gets a signal. All then leave their loop, and exit with 0."""
+    """In its first start, rank 1 alone gets a signal. All then leave, and exit with 0."""
     os.environ["REPLAYAUDIT_HOST"], told = f"h{os.environ['RANK']}", torch.zeros(())
     signal.signal(signal.SIGTERM, lambda *_: told.fill_(1))
     torch.manual_seed(0)

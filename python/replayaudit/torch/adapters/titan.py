@@ -341,8 +341,10 @@ class AuditedTitan(Framework):
 
     def _save_whole(self, save: Callable[..., bool], step: int) -> None:
         """Only a checkpoint lets a proof or a look back reach the final model's last steps."""
-        aside = {"folder": str(self._path(step).with_name(_WHOLE)), "last_save_model_only": False}
-        with mock.patch.multiple(self._checkpointer, **aside, last_save_in_hf=False):
+        aside = str(self._path(step).with_name(_WHOLE))
+        with mock.patch.multiple(
+            self._checkpointer, folder=aside, last_save_model_only=False, last_save_in_hf=False
+        ):
             try:
                 self.save(save, step, last_step=True)
             except CheckpointException as error:  # All ranks get it. The weights may still fit.
