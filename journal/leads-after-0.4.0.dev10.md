@@ -23,8 +23,5 @@ The known issues have the open bugs that a test shows. These have no test yet. T
 
 ## Fixes to try for known issues
 
-- Megatron-Core cannot begin again: show that start an output folder without the run's saves, as a first proof gets.
-- TorchTitan's block mask: make its preprocessing a part of the micro-batch, and log only the inputs.
-- TorchTitan's final model: replay up to the newest export too, or have the adapter save a whole checkpoint at the last step.
 - A pipeline's log: its sums come outside the backward pass, so the transcript takes them for activations.
 - A failed last save: raising in `finish` would skip a script's own export after the loop, which may be all that is left. So only the exit code should change.

@@ -24,6 +24,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/delivery"
 	"github.com/replayaudit/replayaudit/internal/drill"
 	"github.com/replayaudit/replayaudit/internal/exports"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
@@ -244,7 +245,7 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 	later, err := client.CheckpointsAfter(folder, client.Point{Attempt: last.Attempt, Step: last.Step})
 	newest, other := d.q.listed.newest(), d.q.listed.laterThan(last.Attempt, last.Step, last.State)
 	later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= last.Step && p.Attempt <= newest.GetAttempt() })
-	why := ""
+	why, began := "", identity.Look(folder)
 	switch doubt := client.DoubtAhead(last); {
 	case err != nil:
 		return err
@@ -264,6 +265,10 @@ func (d deliverer) whyNotFinal(folder string, last *api.NewestCleanResponse, run
 		why = "the job has not said that it has ended"
 	case !run.Activity.Finished:
 		why = "the job stopped without saying that training is complete, as after a fault, a signal or an exit"
+	case began.Unread != nil:
+		return began.Unread
+	case began.Attempt > run.Attempt:
+		why = fmt.Sprintf("attempt %d has begun to train since, as the script's next phase does", began.Attempt)
 	case other != nil:
 		why = fmt.Sprintf("the run has since come to %s, which is not on offer", describeStep(other))
 	case run.Step != last.Step:

@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart lost all random state but PyTorch's on the CPU](lightning-restart-loses-numpy-state.md)
 - [A Lightning restart skipped batches that its script had skipped already](lightning-skips-batches-twice.md)
 - [A Lightning restart skipped twice with persistent workers](persistent-workers-skip-an-own-offset-twice.md)
+- [A Lightning restart skipped what follows a batch's save](lightning-skips-what-follows-a-batchs-save.md)
 - [A Lightning restart that augments its rows is refused](a-lightning-restart-that-augments-is-refused.md)
 - [A Lightning restart took random crops for a loader that had resumed itself](random-crops-look-like-a-resumed-loader.md)
 - [A Lightning restart with persistent workers got another shuffle](persistent-workers-get-another-shuffle.md)
@@ -191,6 +192,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A look back cleared a wrong score that had stopped training](a-wrong-score-that-stops-training-is-cleared.md)
 - [A look back cleared steps whose data came from work that nothing followed](unfollowed-work-is-cleared.md)
 - [A look back clears a step whose batch or rate the chip got wrong](work-between-steps-is-cleared.md)
+- [A look back left out TorchTitan's last steps](a-look-back-misses-torchtitans-last-steps.md)
 - [A loop on Accelerate got another state than it meant, or none](accelerate-gets-another-state-than-it-names.md)
 - [A loop on Accelerate that shuffles could not restart after its first epoch](a-shuffling-loop-on-accelerate-cannot-restart.md)
 - [A loop that began from another run's `clean` copy could not be proved](an-heir-of-a-clean-copy-cannot-be-proved.md)
@@ -242,6 +244,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A proof cleared another save of the same step and name](a-proof-clears-another-save-of-the-same-name.md)
 - [A proof dies while its checkpoint is copied](a-proof-dies-while-the-checkpoint-is-copied.md)
 - [A proof from the other save of a restart's step withdrew a healthy Lightning run](proof-from-the-other-save-of-a-restart.md)
+- [A proof left out `Trainer`'s log](a-proof-leaves-out-trainers-log.md)
 - [A proof of an earlier checkpoint gave back a refuted one](earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A proof under a run's own service answered no note under a shared one](former-services-proof-answers-no-note.md)
 - [A proof withdrew a healthy run whose hosts add the end of a sum in another order](a-plan-differs-past-the-trials-length.md)
@@ -336,9 +339,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A save within a script's own accumulation was proved clean](a-save-within-an-accumulation-is-proved.md)
 - [A score that ranks shared by chance withdrew a healthy run](score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script resumed from a save that the audit did not see](a-script-resumes-from-a-save-that-the-audit-did-not-see.md)
+- [A script that loads its last save could not begin again](a-script-that-loads-its-last-save-cannot-begin-again.md)
 - [A script that sets a layer after `Audit(...)` got only its first proof](a-script-that-sets-a-layer-gets-only-one-proof.md)
 - [A script that sets `fp32_precision` crashed the convicted rank](a-backends-precision-crashes-the-convicted-rank.md)
 - [A script's exports were deleted with an old checkpoint](a-scripts-exports-are-pruned.md)
+- [A script's next phase began from an older checkpoint](a-next-phase-goes-back.md)
 - [A script's own pruning deleted the last good checkpoint](a-scripts-own-pruning-deletes-the-last-good-checkpoint.md)
 - [A script's second model was replaced by its first](second-fit-takes-the-first-ones-weights.md)
 - [A script's second phase could not be proved](a-second-phase-cannot-be-proved.md)
@@ -493,6 +498,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [DeepSpeed's ZeRO 1 with float32 sums was refused](deepspeed-with-float32-sums-is-refused.md)
 - [`deliver` gave a branch that the run had given up](deliver-gives-a-branch-that-was-given-up.md)
 - [`deliver` refused a relative folder](deliver-refuses-a-relative-folder.md)
+- [`deliver` took a checkpoint from mid-phase for the final model](deliver-ships-a-checkpoint-from-mid-phase.md)
 - [`deliver` took a stopped run for a finished one](deliver-takes-a-stop-for-the-end.md)
 - [`doctor` and `check` ignored what the workers call their host](commands-ignore-the-workers-host-name.md)
 - [`doctor` called a local disk shared](doctor-calls-a-local-disk-shared.md)
@@ -518,6 +524,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Hooks missed a suspect's new host name](hooks-miss-a-suspects-new-host-name.md)
 - [Hosts that a hook always refused took all of its places](failing-hosts-take-all-of-a-hooks-places.md)
 - [Kernels that only read a tensor ended its check at rest](kernels-that-read-hide-damage-at-rest.md)
+- [`last.ckpt` kept the weights that a run had given up](last-ckpt-keeps-weights-that-were-given-up.md)
 - [`ledger backup` replaced a backup that it could not read](backup-replaces-what-it-cannot-read.md)
 - [`ledger members` missed an old address in a node's `--cluster`](ledger-members-misses-an-old-address.md)
 - [`lift-halt` could not trust an unlisted checkpoint](lift-halt-cannot-trust-an-unlisted-checkpoint.md)
@@ -609,6 +616,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Retention broke an archived checkpoint through its link](retention-follows-a-link.md)
 - [Retention deleted a pin after a restart by another path](retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention deleted checkpoints during a halt that it had not heard of](retention-deletes-during-a-halt.md)
+- [Retention deleted the best model that a way back needed](retention-deletes-a-way-backs-best-model.md)
 - [Retention deleted what a moved run, or a halted heir, still needed](retention-forgets-a-folders-former-run.md)
 - [Retention deleted what an open case or another run needed](retention-deletes-what-a-case-or-an-heir-needs.md)
 - [Retention stopped when a job repaired every step](retention-stops-under-repair.md)
@@ -663,6 +671,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](supervise-succeeds-on-one-hosts-report.md)
 - [`supervise` swapped a checkpoint that a script went back to](supervise-swaps-a-checkpoint-that-a-script-goes-back-to.md)
 - [`supervise` takes a hidden crash for a success](supervise-takes-a-hidden-crash-for-a-success.md)
+- [`supervise` took an early exit for the end of training](supervise-takes-an-early-exit-for-the-end.md)
 - [`supervise` trained on beside another run's suspect or verdict](supervise-ignores-other-runs.md)
 - [`supervise` trained on though two verifiers agreed against the run](supervise-trains-on-though-two-verifiers-agree.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](supervise-restarts-a-withdrawn-run-from-step-0.md)
@@ -709,8 +718,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`torch.compile` crashed the job](torch-compile-crashes-the-job.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](titan-deletes-what-it-takes-for-abandoned.md)
 - [TorchTitan's `async_with_pinned_mem` was refused](titans-pinned-memory-saves-are-refused.md)
+- [TorchTitan's block mask kept every step in doubt](torchtitans-block-mask-keeps-every-doubt.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](sigterm-checkpoint-destroys-the-certified-one.md)
 - [Training from a refuted checkpoint was given back](training-from-a-refuted-checkpoint-is-given-back.md)
+- [Two breaks in a row lost a change](two-breaks-in-a-row-lose-a-change.md)
 - [Two chips that damage messages among four hosts are seldom named (open)](two-chips-that-damage-messages-among-four-hosts-are-never-named.md)
 - [Two commands at once on a job's folder failed](two-commands-at-once-fail.md)
 - [Two guesses about a Lightning loader lost batches](a-look-at-lightnings-loader-loses-batches.md)

@@ -21,4 +21,4 @@ The reader had also excused a printed training loss that was scaled, or added up
 
 **A second review** found a stock `Trainer` whose own schedule read `state.log_history`. A schedule of the script's now ends the exception.
 
-**Still open.** That job then goes back, but to a proved checkpoint whose `log_history` has the wrong score. A proof compares only the monitored metric, since the log also holds times. Adding the log to the saved state would change the fingerprints of stored checkpoints, so it needs a marker in the step log. `test_a_wrong_score_in_trainers_log_is_not_proved` shows it.
+**Later.** That job then went back, but to [a proved checkpoint with the wrong score in its log](a-proof-leaves-out-trainers-log.md).

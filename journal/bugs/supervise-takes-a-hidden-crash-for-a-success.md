@@ -11,4 +11,4 @@ The first fix took any reported end for enough. A second review showed that an e
 
 **Test.** `TestAJobThatExitsWith0InTheMiddleOfItsTrainingIsStartedAgain`, and `test_only_a_script_that_raises_nothing_is_noted_to_have_exited`.
 
-**Cost.** Such a crash takes `--grace` to notice. A script that leaves its loop by `os._exit`, without `finish`, is taken to crash. One that hides a failure in `sys.exit(1)` behind a pipe still passes.
+**Cost.** Such a crash takes `--grace` to notice. A script that leaves its loop by `os._exit`, without `finish`, is taken to crash. One that hides a failure in `sys.exit(1)` behind a pipe still passed, [until later](supervise-takes-an-early-exit-for-the-end.md).

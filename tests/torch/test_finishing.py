@@ -67,6 +67,29 @@ def test_an_early_stop_finishes_a_run_and_so_does_its_last_step(tmp_path, how, l
     assert ("at step 3 of 6" in done.stdout) == (last == 3)
 
 
+def has_phases(me, counts, dies_in):
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    for count in counts:
+        for rows in me.steps(model, optimizer, count, checkpoint_every=4):
+            if NOW["step"] == dies_in:
+                raise EOFError
+            me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+def test_the_end_of_a_first_phase_is_not_delivered_once_the_next_has_begun(tmp_path):
+    done = deliver(run(tmp_path, has_phases, [2, 8], 4, ranks=2))
+    assert done.returncode == 1 and "may not be the run's final model" in done.stderr
+
+
+def test_a_phase_that_a_restart_passes_over_finishes_nothing(tmp_path):
+    run(tmp_path, has_phases, [2, 8], 6, ranks=2)
+    done = deliver(run(tmp_path, has_phases, [2], None, ranks=2))
+    assert "without saying that training is complete" in done.stderr
+
+
 def test_an_event_loop_keeps_its_descriptor_and_a_handler_then_counts_as_a_signal():
     reader, writer = socket.socketpair()
     writer.setblocking(False)
