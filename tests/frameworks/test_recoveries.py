@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from replayaudit.torch.imports import after_import
 from tests.frameworks import test_accelerate
 from tests.frameworks.test_look_back import LOGGED
 from tests.frameworks.test_megatron import Megatron
@@ -61,3 +62,25 @@ def test_a_look_back_clears_the_steps_of_torchtitans_final_model(tmp_path_factor
     said = service.command("look-back", notes.parent, "--", *replayer, timeout=900)
     assert said.returncode == 0, said.stderr
     assert not list(job.output.rglob("*IN-DOUBT*"))
+
+
+def make_masks_before_steps():
+    """As 0.4.0.dev10 did."""
+
+    def forget_the_kinds(adapter):
+        adapter.AuditedTitan._kinds_of_modules = lambda _: set()
+
+    after_import("replayaudit.torch.adapters.titan", forget_the_kinds)
+
+
+@pytest.mark.slow
+def test_an_earlier_releases_run_with_block_masks_goes_on_and_is_proved(tmp_path, service):
+    job = Titan(tmp_path, service)
+    job.config, job.ranks, job.prepare = "llama_with_flex_attention", 2, make_masks_before_steps
+    job.recipe = {"training.steps": 4}
+    assert job.errors() == {""}
+    job.prepare = None
+    assert job.errors({"checkpointer.load_step": 3}) == {""}
+    last = str(job.output / "checkpoint/replayaudit-whole/step-4")
+    assert job.errors(REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}") == {""}
+    assert job.grades["step-4"] == "clean"

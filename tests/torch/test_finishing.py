@@ -8,6 +8,7 @@ import subprocess
 import pytest
 import torch
 
+from replayaudit.torch import SetupError
 from replayaudit.torch.leaving import Signals
 from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
@@ -73,15 +74,15 @@ def has_phases(me, counts, dies_in):
     for count in counts:
         for rows in me.steps(model, optimizer, count, checkpoint_every=4):
             if NOW["step"] == dies_in:
-                raise EOFError
+                raise SetupError("a crash")
             me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
             optimizer.step()
             optimizer.zero_grad()
 
 
 def test_the_end_of_a_first_phase_is_not_delivered_once_the_next_has_begun(tmp_path):
-    done = deliver(run(tmp_path, has_phases, [2, 8], 4, ranks=2))
-    assert done.returncode == 1 and "may not be the run's final model" in done.stderr
+    done = deliver(run(tmp_path, has_phases, [2, 8], 3, ranks=2))
+    assert done.returncode == 1 and "has begun to train since" in done.stderr
 
 
 def test_a_phase_that_a_restart_passes_over_finishes_nothing(tmp_path):
