@@ -5,7 +5,6 @@ The known issues have the open bugs that a test shows. These have no test yet. T
 ## May give a wrong answer
 
 - A resume of only the weights, by a route that no adapter watches, inherits no doubt. So does `load_state()` without a name.
-- A restart of `Trainer` resets the patience of its early stop, as an unaudited restart does.
 - A script's own deletion of a needed save is put off only for `shutil.rmtree` on numbered saves.
 - Without reruns, damage to a buffer that only a compiled kernel reads is not seen.
 - The checkpoints of a job that diverges to NaN on healthy chips are certified.

@@ -292,6 +292,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart in a script's earlier phase excuses wrong first weights of a later one](a-restarted-phase-excuses-wrong-first-weights.md)
 - [A restart or a repair lost a count in the script's own `training_step`](a-kept-rerun-loses-a-trainers-count.md)
 - [A restart overwrote training that had no manifest](unaudited-training-is-overwritten.md)
+- [A restart renewed `Trainer`'s patience](a-restart-renews-trainers-patience.md)
 - [A restart took a checkpoint that a verifier had just refuted](restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](restart-takes-a-stale-resume-point.md)
 - [A restart trained a layer that the loop had frozen](a-restart-trains-a-frozen-layer.md)

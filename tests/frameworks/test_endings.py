@@ -71,6 +71,26 @@ def test_trainer_takes_no_step_after_its_early_stop(tmp_path, service):
         assert job.grades.keys() == {"checkpoint-3", "checkpoint-6"}
 
 
+@pytest.mark.parametrize("proofs", [[9], [6, 9]])
+def test_a_restart_does_not_renew_trainers_patience(tmp_path, service, proofs):
+    job = Job(tmp_path, service, edited(trainer.EXAMPLES / "trainer.py", tmp_path, trainer.EDITS))
+    lines = """import os, replayaudit.torch, transformers
+class Dies(transformers.TrainerCallback):
+    def on_step_begin(self, args, state, control, **_):
+        if str(state.global_step) == os.environ.get("DIES_AFTER"):
+            raise replayaudit.torch.SetupError("a crash")
+trainer.add_callback(Dies())
+trainer.add_callback(transformers.EarlyStoppingCallback(2, 9.0))
+trainer.train()"""
+    trainer.with_lines(job, lines)
+    job.ranks = 2
+    given = {"save_strategy": "epoch", "metric_for_best_model": "loss", "max_steps": 15}
+    assert "a crash" in trainer.train(job, given, DIES_AFTER="7")
+    assert trainer.train(job, given, **RESTART) == ""
+    assert job.grades.keys() == {"checkpoint-3", "checkpoint-6", "checkpoint-9"}
+    assert {trainer.prove(job, given, step) for step in proofs} == {"clean"}
+
+
 def test_deepspeed_leaves_the_schedule_out_only_of_its_base(tmp_path, service):
     steps = {"2 * STEPS": "int(os.environ['BATCHES'])"}
     job = deepspeed.job_with(tmp_path, service, steps)
