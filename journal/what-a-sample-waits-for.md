@@ -42,7 +42,7 @@ These are passes, rounds and collectives, from the job in `tests/torch/test_cost
 
 Work on starts and notes has since taken three more rounds from each first step. With that, the example for `Trainer` went from 3 passes and 31 rounds to 2 and 14, and Lightning's from 2 and 25 to 2 and 11. We did not count the other adapters.
 
-In `bench/scale`, the first change took a faulty step from 39 rounds to 34, one of which was not the inquest's. Of those that are left, 11 are the inquest, and most others write the rescue checkpoint and end the job.
+In `bench/scale`, the first change took a faulty step from 39 rounds to 34. Of those that are left, 11 are the inquest, and most others write the rescue checkpoint and end the job.
 
 ## Each change's own gain
 
