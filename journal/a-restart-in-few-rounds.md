@@ -31,7 +31,7 @@ A framework went from 12.35 s to 4.01, in one run each.
 
 **Reductions share rounds** (`group/shared_rounds.py`). A rank queues those whose result it does not need yet. A rank that objects waits at once, and the others meet its objection in their next round.
 Rank 0 does not wait for what it tells. So ranks enter a round at different places, and it settles only what all have reached. That one rule keeps every message, and which of two refusals wins.
-A test runs random programs both ways. It found our one mistake: after a plain round, rank 0's later findings were off by one place.
+A test runs random programs both ways. It found one mistake: after a plain round, rank 0's later findings were off by one place.
 
 **Commands begin early** (`record/questions.py`). The code that decides is unchanged. It gets the early answer if it asks the very same question within 10 s, and otherwise asks again.
 A job that loads for longer therefore waits once more, for `status`. If the folder notes a halt, the ledger is asked anew, since an older answer would seem to have lost it.
@@ -39,6 +39,7 @@ A job that loads for longer therefore waits once more, for `status`. If the fold
 **Rank 0 reads for all:** the run's key and name, the manifest, and what a launch inherits. That takes 23 operations from every rank, and 30 from each host's first, which no longer lists `attempts/`.
 Each rank still reads the secret, which must not travel, and derives its own proof of membership.
 That a rank read the manifest had also shown that its host sees the checkpoint. Two hosts that do not would have had a sound one marked as damaged. So all ranks read it before any mark is made.
+Our first version of that [hung](bugs/a-refusal-hangs-a-restart.md).
 
 **`resume --quick` lists a large checkpoint's folder.** On the cluster it took 9.8 s after a crash, and about 1 s for the same checkpoint later. It looked up 4,097 files, 64 at a time.
 That is 2.4 ms each, about one round trip. So we think that the client looks up new names in one folder in turn, and had them cached later. We have not confirmed that on the cluster.

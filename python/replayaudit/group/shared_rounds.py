@@ -126,7 +126,8 @@ def going_ahead(channel: Channel) -> Iterator[None]:
 
     So neither is a barrier, and an error may be raised a few calls later, but at its end at the
     latest. All ranks enter it. It must hold only work that a refused start may have done. And it
-    must wait for other ranks only in rounds: the job's own code may run collectives, so call none.
+    must wait for other ranks only in rounds: `settle` before a fetch, and call none of the job's
+    own code, which may run collectives.
     """
     shared, outer = channel.shared, _goes_ahead.set(True)
     try:

@@ -509,6 +509,7 @@ def _find_damage(world: World, path: Path) -> tuple[dict[str, Any], str]:
     world.side_channel.post("digest of own file", digest.encode())
     writer = world.roster.audited_by(world.rank, 0)
     digest, damage = _check_file(world, path, manifest, writer)
+    world.side_channel.shared.settle()  # A rank that has objected may have posted nothing.
     agreed = world.side_channel.fetch(writer, "digest of own file").decode() == digest
     if not (confirmed := anyones(damage * agreed)):
         hosts = f"{world.roster.chips[writer].host} and {world.chip.host}"
