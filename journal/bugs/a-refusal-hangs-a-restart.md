@@ -8,5 +8,6 @@
 But on the way there they fetched a digest, which the objecting ranks had not posted.
 
 **Fix.** The ranks settle their refusals before that fetch. No other code that goes ahead fetches from a single rank.
+Looking for the like, we found that a refused job on one host skipped the barrier behind which rank 0 takes a mark of damage back. Ranks may now take rounds as they clean up.
 
-**Test.** `test_hosts_that_do_not_see_a_checkpoint_do_not_have_it_marked`, in `tests/torch/test_state.py`.
+**Test.** `test_hosts_that_do_not_see_a_checkpoint_do_not_have_it_marked`, in `tests/torch/test_state.py`, and `test_ranks_can_wait_for_each_other_as_they_clean_up_after_a_refusal`.

@@ -99,3 +99,16 @@ def test_ranks_that_make_other_calls_all_fail(channels):  # noqa: F811
             check(channel, b"", refuse) if channel.rank == 4 else tell(channel, b"x")
 
     on_all(channels, start)
+
+
+def test_ranks_can_wait_for_each_other_as_they_clean_up_after_a_refusal(channels):  # noqa: F811
+    def start(channel):
+        heard = []
+        refused = pytest.raises(ValueError, match=r"^no$")
+        with refused, going_ahead(channel), contextlib.ExitStack() as clean_up:
+            clean_up.callback(lambda: heard.append(channel.all_reduce(b"x")))
+            check(channel, b"no" * (channel.rank == 4), refuse)
+            channel.barrier()
+        return heard
+
+    assert on_all(channels, start) == [[b"x" * SIZE]] * SIZE

@@ -11,6 +11,7 @@ Within `going_ahead`, that also goes for refusals and for what rank 0 tells the 
 
 import contextlib
 import struct
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -57,7 +58,7 @@ class SharedRounds:
 
     def now(self, item: bytes, merge: Merge, kind: bytes) -> bytes:
         """Waits for a reduction. Raises what the results of earlier ones raise."""
-        if self.error:
+        if self.error and sys.exception() is not self.error:  # Ranks may clean up together.
             raise self.error
         last = Reduction(kind, item, merge)
         while self._queue and last.result is None:
