@@ -124,7 +124,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [What a step pays for](what-a-step-pays-for.md) |
 | | [The costs that were still unmeasured](the-costs-that-were-unmeasured.md) |
 | | [Forty days of restarts](forty-days-of-restarts.md) |
-| | [Saving in the background](saving-in-the-background.md) |
+| | [Saving in the background](saving-in-the-background.md), [in two rounds](a-save-in-two-rounds.md), and [training that waits for no file](training-waits-for-no-file.md) |
 | | [Leads after 0.4.0](leads-after-0.4.0.md), and [after 0.4.0.dev10](leads-after-0.4.0.dev10.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | Not in the product: [a run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |

@@ -23,4 +23,3 @@ The known issues have the open bugs that a test shows. These have no test yet. T
 ## Fixes to try for known issues
 
 - A pipeline's log: its sums come outside the backward pass, so the transcript takes them for activations.
-- A failed last save: raising in `finish` would skip a script's own export after the loop, which may be all that is left. So only the exit code should change.

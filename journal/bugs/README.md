@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A folder's failed attempt tainted the training that it then took in](heirs-old-attempt-taints-its-training.md)
 - [A follower with a larger quota hid a full ledger](larger-quota-hides-a-full-ledger.md)
 - [A former agent's credential blocked a service without TLS](leftover-credential-blocks-a-plain-service.md)
+- [A framework that woke in a save overwrote its successor's checkpoint](a-woken-framework-overwrites-its-successor.md)
 - [A framework's failed save cost the rescue that followed](a-failed-save-costs-a-frameworks-rescue.md)
 - [A framework's job on one misreading host marked every checkpoint as damaged](a-lone-reader-condemns-a-frameworks-checkpoints.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](frameworks-proof-gives-back-what-it-passes.md)
@@ -140,6 +141,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job that had ended was shown as silent](last-report-is-lost-after-a-backlog.md)
 - [A job that kept its checkpoints got slower with each one](kept-checkpoints-slow-a-job-down.md)
 - [A job that woke after its successor took the run back](a-woken-job-takes-its-run-back.md)
+- [A job whose last save failed exited with 0](a-failed-last-save-ends-well.md)
 - [A job trained on a chip that its reopened case had convicted](job-trains-on-a-chip-that-its-reopened-case-convicts.md)
 - [A job without a credential could never ask the service](job-without-a-credential-cannot-ask.md)
 - [A job's evidence went to the previous job's service](evidence-goes-to-another-jobs-service.md)

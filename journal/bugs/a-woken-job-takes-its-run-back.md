@@ -12,4 +12,4 @@
 
 **Cost.** One small read and one message among the ranks at each of those points. Of two jobs that go on with one training at once, the older stops.
 
-**Still open.** A framework that hung in the middle of a save finishes that write when it wakes, over the successor's checkpoint of the same name. The audit cannot stop a write that is under way, as `test_a_woken_framework_does_not_overwrite_its_successors_checkpoint` shows. Two ways were weighed and not built. Frameworks choose the path, and name it in their own state, so it cannot be a draft's. And a successor could keep a second copy wherever it finds an unfinished save, but every crash in a save leaves one.
+**Left open then.** A framework that hung in the middle of a save finishes that write when it wakes. [That has a fix of its own](a-woken-framework-overwrites-its-successor.md).

@@ -41,7 +41,7 @@ def count_rounds(rank, coordinator, root, address):
 
 def test_training_waits_for_two_rounds_of_a_save_and_its_report_for_five(tmp_path, service):
     first = on_ranks(4, count_rounds, tmp_path, service.address)[0]
-    assert first == ([(3, 1), (2, 1), (2, 1)], [5, 5, 5])
+    assert first == ([(2, 1)] * 3, [5, 5, 5])
 
 
 @pytest.mark.parametrize(("size", "block"), [(1, 64), (200, 64), (7, 2), (31, 10)])

@@ -113,11 +113,9 @@ def snapshot(
     held, plans = _Held.of(state, state_fingerprints, small_state, world.rank), list[copies.Plan]()
     avoided = {each.first_rank for each in held.chunks.values() if world.rank in suspects}
     avoided = set(failures.gather(world, avoided)) if suspects else avoided
-    dtypes = {name: str(tensor.dtype) for name, tensor in held.tensors.items()}
-    channel = world.side_channel
-    copies.plan_writers(channel, held.chunks, dtypes, held.fingerprints, avoided, plans.append)
+    held.plan_later(world, avoided, plans.append)
     share = _share_out(world, state, held, guess, memory) if guess else None
-    channel.shared.settle()
+    world.side_channel.shared.settle()
     if not share or share.plan != plans[0]:
         if share and memory:
             memory.release()
@@ -128,6 +126,13 @@ def snapshot(
     if memory:
         memory.release()
     return share
+
+
+def guess_later(
+    world: World, state: State, small_state: SmallState, then: Callable[[copies.Plan], object]
+) -> None:
+    """The next round gives `then` the plan for copies that are all equal. All ranks call it."""
+    _Held.of(state, [0] * len(state.tensors()), small_state, world.rank).plan_later(world, (), then)
 
 
 def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
@@ -264,6 +269,14 @@ class _Held(NamedTuple):
         chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, rank)
         tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
         return cls(tensors, chunks, fingerprints, small_state)
+
+    def plan_later(
+        self, world: World, avoided: Collection[int], then: Callable[[copies.Plan], object]
+    ) -> None:
+        dtypes = {name: str(tensor.dtype) for name, tensor in self.tensors.items()}
+        copies.plan_writers(
+            world.side_channel, self.chunks, dtypes, self.fingerprints, avoided, then
+        )
 
 
 def _share_out(
