@@ -103,6 +103,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Sums without twins](sums-without-twins.md) |
 | | [The device waits for the host](the-device-waits-for-the-host.md) |
 | | [The Python that the audit adds to a step](the-hosts-python.md) |
+| | [The host's Python, again](the-hosts-python-again.md) |
 | | [The last passes, and a sample's memory](the-last-passes-and-a-samples-memory.md) |
 | | [The update in each thread's cache](the-update-in-each-threads-cache.md) |
 | | [Timing jobs as users have them](timing-jobs-as-users-have-them.md) |
