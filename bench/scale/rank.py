@@ -3,8 +3,10 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import pickle
+import pkgutil
 import random
 import signal
 import sys
@@ -107,6 +109,8 @@ class Training:
     def __init__(self, options: argparse.Namespace, rank: int) -> None:
         if options.mixed_processors:
             preflight._processor = str
+        if options.no_early_tally:
+            pkgutil.resolve_name("replayaudit.torch.step.early_tally").MIN_RANKS = math.inf
         torch.set_num_threads(1)
         torch.use_deterministic_algorithms(True)
         self._options, self._rank, self.chip = options, rank, FaultyChip()

@@ -188,7 +188,7 @@ def rows(record: str) -> Iterator[Json]:
     for name, job in jobs.items():
         which = {"ranks": len(job.ranks), "machines": len(job.machines), "job": name}
         yield which | job.summary()
-        yield from (which | row for row in job.phases(jobs["plain"].pass_s()))
+        yield from (which | row for row in job.phases(jobs.get("plain", job).pass_s()))
         if job.ranks[0]["outcome"].get("named"):
             yield from (which | each for each in looks_back)
 
