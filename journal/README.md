@@ -136,6 +136,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Looking back: the log and the replayer](looking-back-log.md) |
 | | [Nothing in the log may rest on the chip's word](nothing-on-the-chips-word.md) |
 | | [The replay log on each host's own disk](the-log-on-own-disks.md) |
+| | [The replay log in blocks of ranks](logging-in-blocks.md) |
 | | [The log's pass, and the heap](the-logs-pass-and-the-heap.md) |
 | | [When the replay log is on](when-the-log-is-on.md) |
 | | [What the replay log costs](what-the-log-costs.md) |
