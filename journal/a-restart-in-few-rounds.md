@@ -34,6 +34,7 @@ Rank 0 does not wait for what it tells. So ranks enter a round at different plac
 A test runs random programs both ways. It found one mistake: after a plain round, rank 0's later findings were off by one place.
 
 **Commands begin early** (`record/questions.py`). The code that decides is unchanged. It gets the early answer if it asks the very same question within 10 s, and otherwise asks again.
+Silence is [never kept](bugs/a-late-service-is-not-asked-which-ledger-it-has.md).
 A job that loads for longer therefore waits once more, for `status`. If the folder notes a halt, the ledger is asked anew, since an older answer would seem to have lost it.
 
 **Rank 0 reads for all:** the run's key and name, the manifest, and what a launch inherits. That takes 23 operations from every rank, and 30 from each host's first, which no longer lists `attempts/`.

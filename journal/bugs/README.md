@@ -694,6 +694,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The dashboard showed six untrue things](the-dashboard-shows-outdated-answers.md)
 - [The default spool could belong to another user](default-spool-can-belong-to-another-user.md)
 - [The Helm chart could not cordon a node](the-chart-cannot-cordon.md)
+- [A service that came up late was not asked which ledger it has](a-late-service-is-not-asked-which-ledger-it-has.md)
 - [A refusal could hang a restart whose checkpoint some hosts do not see](a-refusal-hangs-a-restart.md)
 - [The late tally could hang a job, or stop a healthy one](the-late-tally-hangs-a-job.md)
 - [The launcher left FlashAttention and Transformer Engine free to race](attention-libraries-are-not-deterministic.md)

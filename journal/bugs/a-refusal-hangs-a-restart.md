@@ -1,6 +1,6 @@
 # A refusal hangs a restart whose checkpoint some hosts do not see
 
-**Found by** its author's test, before any release.
+**Found by** its author's test and by an independent review, before any release.
 
 **How it showed.** Two of three hosts could not see the checkpoint to resume from. The job hung, where it should have been refused.
 

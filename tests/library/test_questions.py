@@ -1,6 +1,7 @@
 """An answer that was asked for early must be as good as one that is asked for now."""
 
 import subprocess
+from concurrent.futures import wait
 
 import pytest
 
@@ -47,3 +48,10 @@ def test_a_command_that_hangs_or_is_missing_fails_where_its_answer_is_needed(com
     questions.begin(command, 0.1)
     with pytest.raises(error):
         questions.ask(command, 0.1)
+
+
+def test_silence_is_not_kept(counting):
+    counting[-1] += "; exit 3"
+    questions.begin(counting, LIMIT_S)
+    wait(questions._begun.values())
+    assert runs(counting) == 2

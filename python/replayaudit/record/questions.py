@@ -13,6 +13,8 @@ from concurrent.futures import Future
 
 #: An answer that has lain for longer, as while a large checkpoint was loaded, is not used.
 MAX_AGE_S = 10.0
+#: The exit codes of a command that got an answer which was up to date.
+_ANSWERED = 0, 1, 4
 
 Answer = subprocess.CompletedProcess[str]
 
@@ -23,8 +25,11 @@ _begun: dict[tuple[str, ...], Future[tuple[Answer, float]]] = {}
 def ask(command: list[str], limit_s: float, env: dict[str, str] | None = None) -> Answer:
     """Raises OSError and TimeoutExpired, as `subprocess.run` does."""
     if env is None and (early := _begun.pop(_key(command), None)):
+        has_lain = early.done()
         answer, came_s = early.result()
-        if time.monotonic() - came_s <= MAX_AGE_S:
+        # The service may have come back since it was silent.
+        is_of_use = answer.returncode in _ANSWERED or not has_lain
+        if is_of_use and time.monotonic() - came_s <= MAX_AGE_S:
             return answer
     return subprocess.run(command, capture_output=True, text=True, timeout=limit_s, env=env)
 

@@ -97,12 +97,17 @@ def _taints(world: World, settings: TorchSettings, path: Path, use: Use) -> bool
         _check_grade(world, path, lineage.grade, settings.accept)
     service = admission.shared_service(settings, world.spool)
     accepts = settings.report_only or settings.accept_doubtful
-    tainted = marks.taints(foreign.sidecar_folder(path), world.folder, service, accepts)
     own = own_lineage(world, path)
     # A job's own state is in any doubt that one of its own saves is in.
     is_jobs = own and use == Use.RESULT and 0 < world.first_attempt <= own.attempt
-    if own and use != Use.CHOSEN and not (is_jobs or world.folder.former_run(own.attempt)):
-        tainted |= _has_own_mark(world, settings, path, own, use) and use == Use.WEIGHTS
+    asks = own and use != Use.CHOSEN and not (is_jobs or world.folder.former_run(own.attempt))
+    if settings.report_only and use == Use.NAMED:  # It waits for nobody, and keeps the lineage.
+        asks = False
+    # This waits longest, so it is first: a ledger that answers it must also be asked which it is.
+    answer = asking.checkpoints(world, settings, including=own) if asks else None
+    tainted = marks.taints(foreign.sidecar_folder(path), world.folder, service, accepts)
+    if own and answer:
+        tainted |= _has_own_mark(world, settings, path, own, *answer) and use == Use.WEIGHTS
     if lineage and use == Use.NAMED and lineage.grade != Grade.clean:
         grade = Grade.Name(lineage.grade)
         log.warning("replayaudit: going on, unproved, from %s, which is %s", path, grade)
@@ -122,12 +127,14 @@ def _check_grade(world: World, path: Path, grade: Grade, accept: str) -> None:
 
 
 def _has_own_mark(
-    world: World, settings: TorchSettings, path: Path, lineage: Lineage, use: Use
+    world: World,
+    settings: TorchSettings,
+    path: Path,
+    lineage: Lineage,
+    listed: list[dict[str, Any]],
+    silence: str,
 ) -> bool:
     """Whether this run holds something against it. Raises ValueError unless that is accepted."""
-    if settings.report_only and use == Use.NAMED:  # It waits for nobody, and keeps the lineage.
-        return False
-    listed, silence = asking.checkpoints(world, settings, including=lineage)
     flaw, doubt = held_against(world, lineage, listed, is_current=not silence)
     if (flaw or doubt) and not silence and _led_on(world, settings, lineage):
         outage.forget(world)  # Only the service may know of that.
