@@ -48,6 +48,9 @@ A step of 10 layers entered 36,941 more Python frames than the unaudited one, an
 `tensors.c` uses only the stable interfaces of Python and PyTorch, and assumes that an `at::Tensor` is one pointer. Its tests pass on PyTorch 2.11 and 2.16. It has not run on a GPU.
 Reading PyTorch's own structures would also give the dispatch keys and the copy-on-write flag. We did not, since a wrong offset would give wrong answers silently.
 
+On PyTorch 2.11, four cases of `test_an_update_of_an_odd_length_is_sliced_and_keeps_its_bits` fail, at 11fc7396 too. They are of fused SGD in 16 bits on a CPU.
+That release's own kernel is broken: with no audit it changed 11 of 600,059 weights in bfloat16, where 2.16 changes all.
+
 **After a vote,** the pass that hashes the new state now also copies it, into the old spare copies. Before, a later pass copied it into new pages.
 For 222 MiB on one Xeon core that took 105, 104 and 101 ms, and now 62, 59 and 58. In `Trainer`'s profile it is about one point.
 
