@@ -11,7 +11,8 @@
 - To raise in `finish` would skip the script's own export, which may be all that is left.
 - A launcher kills all ranks once one fails, and another rank may still be exporting. So the side channel stays open, and rank 0 waits up to `deadline_s` for the others' scripts to end.
 - `os._exit` in a Python handler would skip the handlers that flush a script's logs. So the C library sets the code, after Python has shut down.
+- An independent review found that a rank which `multiprocessing` has forked still exited with 0, as it leaves by `os._exit`. There that call now gives 1 in place of 0.
 
 **Test.** `test_a_job_whose_last_save_fails_does_not_end_well`, under torchrun.
 
-**Limits.** The 1 replaces any code of the script's own. A process that `multiprocessing` has forked leaves by `os._exit`, and only logs the failure. An exact job has no last save of the audit's, and is unchanged.
+**Limits.** The 1 replaces any code of the script's own. An exact job has no last save of the audit's, and is unchanged.

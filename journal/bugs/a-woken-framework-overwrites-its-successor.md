@@ -15,7 +15,7 @@
 | Ask for a successor before each `open` | PyTorch and safetensors open files in C++ and Rust. Python's audit hooks also tax every `id()`, for good |
 | A watchdog in the old job | A frozen process's writer may wake before it |
 
-**Fix.** The run's folder already notes each save that was left unfinished. A checkpoint under such a name is copied to `replayaudit-previous/`, by all ranks, and two hosts hash the copy. It is reported just before the original, so `resume` offers the original while that is intact. The copy is deleted like any that was moved aside.
+**Fix.** The run's folder already notes each save that was left unfinished. A checkpoint under such a name is copied to `replayaudit-previous/`, by all ranks, and two hosts hash the copy. It is reported just before the original, so `resume` offers the original while that is intact. The copy stays as long as the original does.
 A woken job that finds its successor also puts the differing files back from the copy, if the successor's manifest is still there.
 
 **Tests.** `tests/torch/test_woken_jobs.py`.
@@ -23,4 +23,7 @@ A woken job that finds its successor also puts the differing files back from the
 **Cost.** A kill in a save looks like a hang, so that one checkpoint is written and read twice. A script with one name for all saves pays that at each, until a week after the successor began. A job that wakes later than that is not guarded against.
 Nor is a report-only job, or one that ignores pins, since retention would keep no copy. If the copy has no room, the save stands with a warning.
 
-**A wrong guess.** We first took the week from the note's own date. `Upkeep` refreshes that at every save, so it never ran out.
+**Still open.** If the hang was in the run's first save, the successor begins at step 0 and counts as other training. The woken job then keeps the name, and the successor's checkpoint is left only in its copy.
+
+**Wrong guesses.** We let the copy go once newer checkpoints had certificates. An independent review then had a woken job spoil `Trainer`'s best model, which is kept for longer.
+And we first took the week from the note's own date. `Upkeep` refreshes that at every save, so it never ran out.

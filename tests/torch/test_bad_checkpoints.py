@@ -5,6 +5,7 @@ import errno
 import json
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -202,6 +203,17 @@ def test_a_job_whose_last_save_fails_does_not_end_well(tmp_path, service, troubl
     assert done.returncode == code, done.stderr
     assert ("the last checkpoint has failed" in done.stderr) == bool(code)
     assert (tmp_path / "export").exists() and (tmp_path / "handler-0").exists()
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_rank_that_multiprocessing_started_exits_with_1_too(method):
+    script = f"""
+from multiprocessing import get_context
+from replayaudit.torch.leaving import fail_at_exit
+(rank := get_context({method!r}).Process(None, fail_at_exit, args=(int, "why"))).start()
+rank.join()
+print(rank.exitcode)"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).split()[-1] == "1"
 
 
 def test_the_folders_notes_cover_a_checkpoint_that_was_written_again(tmp_path, service):

@@ -10,6 +10,7 @@ import pytest
 
 from replayaudit.torch.checkpoint.second_copies import MAX_HANG_S
 from tests.support.framework_jobs import Job, edited
+from tests.support.open_bugs import StillOpenError, promise
 from tests.torch.test_framework import SCRIPT, train
 
 WRITES = "            state = self.contents()\n"
@@ -19,7 +20,10 @@ HANGS = """            while self.step == 4 and not (output / "wake").exists():
 """
 
 
-def test_a_woken_framework_does_not_overwrite_its_successors_checkpoint(tmp_path, service):
+@pytest.mark.parametrize("successors_steps", [4, 16])
+def test_a_woken_framework_does_not_overwrite_its_successors_checkpoint(
+    tmp_path, service, successors_steps
+):
     new, out = Job(tmp_path, service, SCRIPT, ranks=1), tmp_path / "out"
     train(new, 2)
     old = copy.copy(new)
@@ -31,13 +35,35 @@ def test_a_woken_framework_does_not_overwrite_its_successors_checkpoint(tmp_path
                 assert not woken.done(), woken.result()
                 time.sleep(0.05)
             train(new, 4, "new-rate")
+            for steps in range(8, successors_steps + 1, 4):  # Newer ones get their certificates.
+                train(new, steps)
             saved = [each.read_bytes() for each in (out / "step-4").glob("*.distcp")]
         finally:
             (out / "wake").touch()
         with pytest.raises(AssertionError, match="SupersededError"):
             woken.result()
-    assert saved and not (out / "step-6").exists()
+    assert saved and (out / "step-6").exists() == (successors_steps > 4)
     assert [each.read_bytes() for each in (out / "step-4").glob("*.distcp")] == saved
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="it is taken for other training")
+def test_a_job_that_hung_in_its_first_save_leaves_its_successors_in_place(tmp_path, service):
+    new, out = Job(tmp_path, service, SCRIPT, ranks=1), tmp_path / "out"
+    old = copy.copy(new)
+    old.script = edited(SCRIPT, tmp_path, {WRITES: HANGS.replace("== 4", "== 2") + WRITES})
+    with ThreadPoolExecutor() as pool:
+        woken = pool.submit(old.train, out, 2)
+        try:
+            while not (out / "hangs").exists():
+                assert not woken.done(), woken.result()
+                time.sleep(0.05)
+            train(new, 2, "new-rate")
+            saved = (out / "step-2/__0_0.distcp").read_bytes()
+        finally:
+            (out / "wake").touch()
+    [second] = out.glob("replayaudit-previous/step-2-*/*/__0_0.distcp")
+    assert second.read_bytes() == saved
+    promise((out / "step-2/__0_0.distcp").read_bytes() == saved)
 
 
 def leave_unfinished(job, path):

@@ -11,6 +11,7 @@ import functools
 import gc
 import inspect
 import logging
+import multiprocessing
 import os
 import signal
 import socket
@@ -101,6 +102,7 @@ def fail_at_exit(all_end: Callable[[], object], why: str) -> None:
             all_end()
         if why:
             logging.getLogger("replayaudit").error(why)
+            _replace_code_if_forked()
             libc = ctypes.CDLL(None)
             at_exit = libc["__cxa_atexit"]  # The last runs first.
             at_exit(libc._exit, ctypes.c_void_p(1), None)
@@ -110,6 +112,13 @@ def fail_at_exit(all_end: Callable[[], object], why: str) -> None:
         before_exit(end)
     except RuntimeError:  # The script has ended already.
         end()
+
+
+def _replace_code_if_forked() -> None:
+    """A process that `multiprocessing` has forked ends by `os._exit`, which runs no handler."""
+    if multiprocessing.parent_process():
+        leave = os._exit
+        os._exit = lambda status: leave(status or 1)
 
 
 def is_by_an_error() -> bool:

@@ -247,12 +247,22 @@ class Keeper:
             with contextlib.suppress(OSError, ValueError):
                 # A single file sorts before the folder of its notes.
                 kept = next(iter(files_in(folder)), None)
-                if kept and kept.suffix != ".audit" and (kept == last or self.protects(kept)):
+                if kept and kept.suffix != ".audit" and (kept == last or self._must_stay(kept)):
                     continue
                 if kept:
                     _delete(kept)
                     self._moved_at.pop(kept, None)
                 _delete_if_empty(folder)
+
+    def _must_stay(self, kept: Path) -> bool:
+        """A second copy does until its original is deleted, or a later save has replaced that."""
+        original = kept.parents[2] / kept.name
+        if str(original) in (self._at_risk or ()) and is_there(original):
+            mine, there = map(ownership.manifest_of, (kept, original))
+            points = [_point(ownership.lineage_in(each)) for each in (mine, there) if each]
+            if mine and points[0] == max(points):
+                return True
+        return self.protects(kept)
 
     def _report_apart(self, aside: Report) -> bool:
         """Reports a new place without collectives. Returns whether enough hosts have done so."""
