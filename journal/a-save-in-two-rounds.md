@@ -37,7 +37,7 @@ The barrier after `.metadata` is made stays, since [hosts that make a file toget
 |---|---|---|
 | Training, at a save | 1.26 to 1.38; 8 rounds | 0.33 to 0.36; 2 rounds |
 | At a job's first save | the same | 0.50 to 0.53; 3 rounds. With the first guess, which came later, 2 |
-| The step after a save | 0.38 to 0.41; 2 rounds | 0.18 to 0.20; 1 round |
+| The step after a save | 0.38 to 0.41; 2 rounds | 0.18 to 0.20; 1 round. [A later fix](training-waits-for-no-file.md#the-rule) took this gain back |
 | From there to the report | 2.87 to 3.13; 8 rounds, 26 to 29 file operations | 2.25 to 2.55; 5 rounds, 17 to 19 on the save's thread |
 
 **We expected more of the last row.** The three rounds explain nearly all of it, as with four ranks every rank writes a step log, which takes longer than its tiny share.

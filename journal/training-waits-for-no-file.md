@@ -16,12 +16,13 @@ Reading the code added the reads of a restart's first step, the budget's look fo
 | note | if a crash loses it |
 |---|---|
 | A passed sample | A later failed sample withdraws more |
-| The batches after a checkpoint | A restart has less to check, as after a crash before that step |
 | DDP's buckets, counted buffers, the model's description, the spools' place, the log's choice | No checkpoint after step 0 exists without them, and the next start notes them again |
 | The replay log's note of an attempt | That attempt has no checkpoint to clear |
-| The generators as the step after a save began | The restart takes those of the save |
 | That the script draws ahead | A job that may be refused for it waits for the note, since its launcher then kills rank 0 |
 | A step log | Its checkpoint has no manifest |
+
+**That rule was wrong for two notes,** the batches and the generators that follow a checkpoint. An independent review killed a job a whole step after its save, on slow storage, and the restart had other bits, or took other data. A crash just before those notes had always done that, but it was a moment and not an interval.
+So a save's report waits for those that are queued. And once the tally shows that the save has ended, one step waits for them before its update, for up to 30 s, and takes a round. A slow save, as a large job has, hides all but that round.
 
 Claims, convictions, doubts and attempts are no notes, and stay synced. Reads moved to the start. The budget's look for suspects is made there, and again on the thread after each review, so it may be one review old.
 
@@ -46,6 +47,7 @@ Claims, convictions, doubts and attempts are no notes, and stay synced. Reads mo
 
 ## What still waits
 
+- One step after a finished save, as above. The table's last row was timed before that.
 - A save waits for the one before it, so storage that hangs ends a job at its second checkpoint.
 - A framework's save, and a script's export, touch the folder on the main thread.
 - A step appends a line to the host's own spool. If that lies on shared storage, training waits for it.

@@ -16,13 +16,15 @@ SAMPLES = {"REPLAYAUDIT_REPLAY_SHARE": "0.4"}
 
 
 def hang_while_it_trains():
-    """The storage hangs from each step's beginning to the next save, or the job's end."""
+    """The storage hangs from the second step after a save to the next save, or the job's end."""
     storages, steps = [], []
 
     def begin_step(audit, real=FrameworkAudit.begin_step):
         real(audit)
         storages[:] = storages or [HungStorage(audit._world.folder.path)]
-        steps.append(storages[0].hang())
+        steps.append(audit._steps_run)
+        if not audit._stepper.writer.step_log.previous.endswith(f"-step-{steps[-1]}"):
+            storages[0].hang()
 
     def mending(real):
         def call(*args, **options):

@@ -57,3 +57,20 @@ def test_no_checkpoint_overtakes_a_note_and_a_crash_changes_no_bit(play, tmp_pat
     assert not (tmp_path / "run/ddp-buckets.json").exists()
     restarted = play(train_on, 10)[0][0]
     assert restarted == play(train_on, 10, {"folder": tmp_path / "other", "run": "other"})[0][0]
+
+
+def killed_after_a_step_with_a_slow_note(loop):
+    """The note of step 5's batches is held up until a thread waits for it."""
+    small_jobs.NOW["unfinished loop"] = steps = loop.steps(8)
+    awaited, settle = threading.Event(), notes.settle_sequels
+    for done in steps:
+        if done == 4:
+            loop.await_save()
+            notes.put("hangs", awaited.wait, "")
+            notes.settle_sequels = lambda: (awaited.set(), settle())
+        if done == 5:
+            return (loop.folder / "batches/attempt-1-step-4/0").exists()
+
+
+def test_no_rank_ends_a_step_before_a_finished_checkpoint_has_the_note_of_its_next_batch(play):
+    assert play(killed_after_a_step_with_a_slow_note) == ([True] * 3, good(0, 4))

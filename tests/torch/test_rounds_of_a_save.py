@@ -26,6 +26,7 @@ def count_rounds(rank, coordinator, root, address):
         real_save(step)
         waited[step] = channel.rounds - before, before - last
         last = channel.rounds
+        loop.await_save()  # The next step then also waits for its note of the batches.
 
     Spool.report, began, last = report, 0, 0
     for done in loop.steps(14):
@@ -41,7 +42,7 @@ def count_rounds(rank, coordinator, root, address):
 
 def test_training_waits_for_two_rounds_of_a_save_and_its_report_for_five(tmp_path, service):
     first = on_ranks(4, count_rounds, tmp_path, service.address)[0]
-    assert first == ([(2, 1)] * 3, [5, 5, 5])
+    assert first == ([(2, 2)] * 3, [5, 5, 5])
 
 
 @pytest.mark.parametrize(("size", "block"), [(1, 64), (200, 64), (7, 2), (31, 10)])

@@ -40,6 +40,8 @@ class _Queue:
         self.failed: dict[Hashable, _Note] = {}
         #: The number of the last one that is dealt with, and the key of the one in the thread.
         self.done, self.current = 0, list[Hashable]()
+        #: The number of the last one that tells what followed a checkpoint.
+        self.last_sequel = 0
         self._has_thread = False
 
     def add(self, key: Hashable, write: Callable[[], object], loss: str) -> None:
@@ -108,6 +110,20 @@ def settle(timeout_s: float | None = None) -> None:
         last = _queue.count
         if not _queue.changed.wait_for(lambda: _queue.done >= last, timeout_s):
             log.warning("replayaudit: the storage has not taken this rank's last notes")
+
+
+def mark_sequel() -> None:
+    """Says that the note just put tells what followed a checkpoint, which may exist already."""
+    with _queue.changed:
+        _queue.last_sequel = _queue.count
+
+
+def settle_sequels() -> None:
+    """A restart from that checkpoint needs them, so they cannot wait for the next."""
+    with _queue.changed:
+        last = _queue.last_sequel
+        if not _queue.changed.wait_for(lambda: _queue.done >= last, END_WAIT_S):
+            log.warning("replayaudit: the storage has not taken the notes on the last checkpoint")
 
 
 def _try(write: Callable[[], object]) -> str:

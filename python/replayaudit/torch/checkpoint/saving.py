@@ -145,6 +145,7 @@ def store(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
+    notes.settle_sequels()
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     if all(file.matches for file in files):
         return Written(True)

@@ -120,6 +120,7 @@ class DataPosition:
         for name in names:
             loss = f"a restart will not know the batches that followed {name}"
             notes.put(self._path(name, 0), partial(write, name), loss)
+        notes.mark_sequel()
         return ""
 
     def _read(self, name: str) -> dict[int, int]:

@@ -138,6 +138,7 @@ class Generators:
         path = _record(self._world, name)
         packed = _packed(self._world, self._state.rng_state() | more)
         notes.put_file(path, packed, f"a restart from {name} will lack the random state")
+        notes.mark_sequel()
 
 
 def _record(world: World, name: str) -> Path:
