@@ -66,6 +66,7 @@ So a11bc1aa took it out again. A large group's checksums can be [unclear](sums-w
 | Why 16 ranks? | A smaller job would lose its rescue after a wrong sum, and the stand-in spent [1% in tallies on 4 machines](one-tree-for-all-ranks.md), and 2 to 3% on 16 |
 
 With it forced on from 2 ranks, 267 earlier tests of the step, of leaving, of sums and of healthy jobs passed, but for 15. Eleven of those assert that a wrong sum is not applied, and four count tallies or the order of collectives. At their own sizes they hold unchanged.
+Of 461 more, on Lightning, TorchTitan, Megatron, Llamas, exports and replayers, one failed, for the same reason as those eleven. Not all of them have a step that is early.
 `bench/scale/ranks.py` ran its whole story on 32 ranks, with no round on a quiet step's main thread.
 
 On `estimate`'s pretended GPU a step waits twice for its device, and not once. For a small Llama the predicted cost went from 56.9 to 57.1%, or to 59.3% with copies of the terms, in one run each.
