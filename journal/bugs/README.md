@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job that kept its checkpoints got slower with each one](kept-checkpoints-slow-a-job-down.md)
 - [A job that woke after its successor took the run back](a-woken-job-takes-its-run-back.md)
 - [A job whose last save failed exited with 0](a-failed-last-save-ends-well.md)
+- [Queued notes gave a restart other bits](queued-notes-change-a-restart.md)
 - [A job trained on a chip that its reopened case had convicted](job-trains-on-a-chip-that-its-reopened-case-convicts.md)
 - [A job without a credential could never ask the service](job-without-a-credential-cannot-ask.md)
 - [A job's evidence went to the previous job's service](evidence-goes-to-another-jobs-service.md)
