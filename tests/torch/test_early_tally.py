@@ -64,6 +64,8 @@ def train(me, wrap, event="", at=AT, waits=None):
         rot("rot")
         (model(rows).square().mean() * weight).backward()
         rot("late rot")
+        if is_due("a late write"):
+            model.get_buffer(("module." if wrap == "ddp" else "") + "table").data.add_(1)
         if event == "a late product" and NOW["step"] == at:
             now["after"] = True
             rows.T @ rows.cos()
@@ -80,6 +82,7 @@ def train(me, wrap, event="", at=AT, waits=None):
     if event in ("an unclear sum", "rounding"):
         pose_as_a_large_group(rounds_badly_from=at if event == "rounding" else STEPS + 1)
     model = nn.Sequential(nn.BatchNorm1d(32), mlp(), nn.Dropout(0.1))
+    model.register_buffer("table", torch.ones(4))
     model = DDP(model) if wrap == "ddp" else sharded(model)
     optimizer, last = torch.optim.Adam(model.parameters(), foreach=False), [*model.parameters()][-1]
     for rows in me.steps(model, optimizer, STEPS):
@@ -99,7 +102,10 @@ def pose_as_a_large_group(rounds_badly_from):
 
 
 @pytest.mark.parametrize("wrap", ["ddp", "fsdp"])
-@pytest.mark.parametrize(("event", "waits"), [("", [0, 0]), ("a spike", None), ("rounding", None)])
+@pytest.mark.parametrize(
+    ("event", "waits"),
+    [("", [0, 0]), ("a spike", None), ("rounding", None), ("a late write", None)],
+)
 def test_a_healthy_job_waits_for_no_quiet_tally_and_keeps_its_bits(tmp_path, wrap, event, waits):
     got = run(tmp_path, train, wrap, event, AT, waits, **OPTIONS)
     assert (got.error, got.listed_suspects, got.recommended) == ("", set(), STEPS)
@@ -162,6 +168,8 @@ def exports_after_a_sum(me, is_wrong, how):
                 assert me.audit._stepper.update.pending.untold
                 if me.rank == 0:
                     torch.save(model.state_dict(), me.options["folder"].with_name("weights"))
+                    noted = read_lineage(record_of(me.options["folder"].with_name("weights")))
+                    assert (noted.grade == Grade.tainted) == is_wrong  # even if it is killed now
                 if how == "breaks":
                     break
                 if how == "fails":
@@ -235,6 +243,34 @@ def fails_after_its_post(me, who, mark):
 def test_a_rank_that_fails_after_its_post_learns_that_its_last_update_was_sound(tmp_path, who):
     got = run(tmp_path, fails_after_its_post, who, tmp_path, **OPTIONS)
     assert (got.error, got.listed_suspects, saved_steps(got)) == ("", set(), [0, 4])
+
+
+def one_rank_fails_on_a_wrong_sum(me, mark):
+    """The others are busy until it has left."""
+
+    def spoil(tensors, *_):
+        if (me.rank, NOW["step"], NOW["strikes"]) == (1, AT, 0) and is_a_long_sum(tensors[0]):
+            flip(tensors[0], 22)
+
+    early_tally.MIN_RANKS, model = 2, DDP(mlp())
+    override("c10d::allreduce_", spoil)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with contextlib.suppress(ArithmeticError):
+        for rows in me.steps(model, optimizer, STEPS):
+            me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+            while NOW["step"] == AT and me.rank != 1 and not mark.exists():
+                time.sleep(0.01)
+            if NOW["step"] == AT:
+                raise ArithmeticError
+            optimizer.step()
+            optimizer.zero_grad()
+    me.audit.close()
+    mark.touch()
+
+
+def test_a_wrong_sum_that_fails_one_ranks_script_still_makes_suspects(tmp_path):
+    got = run(tmp_path, one_rank_fails_on_a_wrong_sum, tmp_path / "mark", **OPTIONS)
+    assert (got.listed_suspects, got.named) == ({"h0", "h1", "h2"}, set())
 
 
 def uneven(me, how):

@@ -10,7 +10,6 @@ import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from functools import partial
 from typing import Any, TypeVar
 
 from replayaudit.digest import digest
@@ -53,7 +52,7 @@ class EarlyTally:
         """Only the first call counts. It waits for no other rank's gradient."""
         if self._fields:  # If that raises, the script may go on, and the rank must still post.
             self.mine, self._fields = self._fields(is_in_time), None
-            self._sums = self.take(**self.mine)
+            self._sums = self.take(self.mine.copy)
 
     def read(self) -> Fields:
         """It is empty if it was not opened."""
@@ -61,12 +60,9 @@ class EarlyTally:
         sums, self._sums = self._sums, None
         return sums.result() if sums else {}
 
-    def take(self, **fields: int) -> Future[Fields]:
-        """Has the thread take a tally. All ranks call it."""
-        return self._in_turn(partial(self._tally.take, **fields))
-
-    def after_that(self, work: Callable[[], None]) -> Future[None]:
-        return self._in_turn(work)
+    def take(self, fields: Callable[[], Fields]) -> Future[Fields]:
+        """Has the thread make those fields, and take their tally. All ranks call it."""
+        return self._in_turn(lambda: self._tally.take(**fields()))
 
     def close(self) -> None:
         self._fields = None

@@ -1,10 +1,12 @@
 """What ranks learn of a gradient after its early tally: above all, whether its sums were right.
 
-That joins its update's checks, so it is tallied before the step is committed, and so before any
-save. The update has run by then. A wrong step therefore ends the job with no rescue, and the
+The tally's thread sums that at once. It is acted on with the update's checks, so before the step is
+committed or saved. The update has run by then. A wrong step therefore ends the job with no rescue, and the
 restart goes back to the last checkpoint.
 """
 
+import contextlib
+import os
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
@@ -19,6 +21,7 @@ from replayaudit.torch.replay.unclear_sums import sum_unclear_again
 from replayaudit.torch.screen.exchange import Exchange
 from replayaudit.torch.screen.held import Recheck
 from replayaudit.torch.screen.recorder import Recorder
+from replayaudit.torch.step.leaving import PATIENCE_S
 from replayaudit.torch.step.parts import Parts
 
 UNANSWERED = "a message that is sent in the gradient or the update must arrive there"
@@ -35,37 +38,56 @@ class Untold:
     changed: list[Recheck]
     #: Why the script may have to be refused.
     misuse: str
-    own: dict[str, int] = field(default_factory=dict)
-    #: What the tally's thread has yet to do for it.
-    work: list[Future[None] | Future[dict[str, int]]] = field(default_factory=list)
+    #: The tally's sums, which its thread is making.
+    told: Future[dict[str, int]] = field(init=False)
+    #: Whether a case about it has gone to the service.
+    is_recorded: bool = False
+    _pid: int = field(default_factory=os.getpid)
 
-    def fields(self) -> dict[str, int]:
-        """In a sound step each sums to 0. Any thread may ask."""
-        for each in self.work:
-            each.result()
-        unclear = any(self.exchange.sums.checksums.unclear)
-        return self.own | {"inexact": self.exchange.has_inexact_sum(), "unclear": unclear}
+    def completed(self, fields: dict[str, int]) -> dict[str, int]:
+        """This rank's fields, once its sums' checksums are compared. It is for the thread."""
+        if (sums := self.exchange.sums).checksums.are_late:
+            sums.compare_late_checksums()
+        unclear = any(sums.checksums.unclear)
+        return fields | {"inexact": self.exchange.has_inexact_sum(), "unclear": unclear}
+
+    def has_news(self) -> bool:
+        """It waits until all ranks have ended that gradient. Any thread may ask."""
+        return any(value for name, value in self.told.result().items() if name != "logged")
+
+    def may_be_wrong(self) -> bool:
+        """Also if the ranks cannot tell any more. A rank may ask alone, and waits likewise."""
+        with contextlib.suppress(Exception):  # A forked child has no such thread.
+            sums = self.told.result(None if os.getpid() == self._pid else 0)
+            return _has_failed(sums) or any(sums[each] for each in ("unclear", "misuse", "unvoted"))
+        return True
+
+    def is_known_to_be_wrong(self) -> bool:
+        """For a rank that is leaving the job alone."""
+        with contextlib.suppress(Exception):
+            return _has_failed(self.told.result(PATIENCE_S))
+        return False
 
     def judge(self, parts: Parts) -> tuple[Grade, Exchange | None]:
-        """Takes that tally, and raises StoppedError if the step was wrong. All ranks call it.
+        """Acts on that tally, and raises StoppedError if the step was wrong. All ranks call it.
 
         Returns the best grade that it may have, and its exchange if that has left anything out.
         """
         world, runner, exchange = parts.world, parts.runner, self.exchange
-        sums = runner.without_unfinished(exchange, world.tally.take(**self.fields()))
+        sums = runner.without_unfinished(exchange, self.told.result())
         sums = runner.with_plans(exchange, sums)
         is_one_ranks = sums["rewritten"] == 1
         if sums["misuse"] or sums["unanswered"] or (sums["unvoted"] and not is_one_ranks):
             parts.writer.exports.doubt_update()
             refuse(world, UNANSWERED if sums["unanswered"] else self.misuse)
-        # Without a rerun, one rank's changed buffer counts as damage.
-        has_changed = sums["changed"] or is_one_ranks or sums["buffers"] == 1
+        has_changed = sums["changed"] or is_one_ranks
         if sums["unclear"] and not (sums["alarms"] or has_changed or exchange_failed(sums)):
             sums["inexact"] = sum_unclear_again(world, exchange)
         signs = {"alarms": sums["alarms"] or has_changed, "exchange": exchange_failed(sums)}
         if reasons := reasons_in(signs):
             parts.writer.exports.doubt_update()
             finding = self._inquest(parts, reasons[0], bool(has_changed), bool(signs["exchange"]))
+            self.is_recorded = True
             parts.response.to(finding, repairable=False)
         parts.coverages.missed_a_message |= bool(sums["misfit"])
         if sums["outliers"] or sums["infinite"] or sums["owed"]:
@@ -96,3 +118,9 @@ class Untold:
         finding = parts.response.close(calls)
         finding.spoiled = True
         return finding
+
+
+def _has_failed(sums: dict[str, int]) -> bool:
+    return bool(
+        sums["alarms"] or sums["changed"] or sums["rewritten"] == 1 or exchange_failed(sums)
+    )
