@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A batch at an odd address got a healthy chip named](a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A blind agent hid a deleted checkpoint](blind-agent-hides-a-loss.md)
 - [A brief outage hid the proved checkpoint](brief-outage-hides-the-proved-checkpoint.md)
+- [A buffer that one rank wrote after its early tally stopped a healthy job](a-late-buffer-stops-a-healthy-job.md)
 - [A caller with no credential could exhaust a node's memory](no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A case from before a repair barred the repaired chip](old-case-bars-a-repaired-chip.md)
 - [A case with several suspects outlasted the repair](a-case-with-several-suspects-outlasts-the-repair.md)
@@ -425,6 +426,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A write that moves no version stops a job which waits in the next step](a-write-without-a-version-stops-a-late-wait.md)
 - [A wrong fingerprint stopped or tainted a sound job](wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong product in a compiled graph only made a suspect](compiled-products-buffer-hides-the-faulty-chip.md)
+- [A wrong sum that crashed one rank's script was not recorded](a-wrong-sum-that-crashes-one-rank-is-not-recorded.md)
 - [A wrong sum that the gradient only returned was seen, and applied](a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](wrong-sum-is-seen-and-applied.md)
 - [Accelerate with DeepSpeed lost its first steps in silence](accelerate-with-deepspeed-loses-its-training.md)
@@ -764,6 +766,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify` withdrew a restart from an old release's accumulation](a-restart-from-an-old-accumulation-is-withdrawn.md)
 - [`verify` withdrew a restart whose callback evaluates first](a-restart-whose-callback-evaluates-first-is-withdrawn.md)
 - [`verify` withdrew a `Trainer` run that evaluates by epochs](verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
+- [Weights from a wrong sum stayed unmarked if the job was killed](an-export-of-a-wrong-sum-outlasts-a-kill.md)
 - [Weights that a framework's hook loaded lost their taint](a-hook-loads-tainted-weights.md)
 - [Weights that a script loaded after `Audit(...)` lost their run's marks](weights-that-are-loaded-late-lose-their-marks.md)
 - [Weights that a script saved with `torch.save` lost their run's taint](a-bare-export-loses-its-taint.md)

@@ -1,8 +1,8 @@
 """What ranks learn of a gradient after its early tally: above all, whether its sums were right.
 
 The tally's thread sums that at once. It is acted on with the update's checks, so before the step is
-committed or saved. The update has run by then. A wrong step therefore ends the job with no rescue, and the
-restart goes back to the last checkpoint.
+committed or saved. The update has run by then. A wrong step therefore ends the job with no rescue,
+and the restart goes back to the last checkpoint.
 """
 
 import contextlib
