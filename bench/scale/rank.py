@@ -109,8 +109,6 @@ class Training:
     def __init__(self, options: argparse.Namespace, rank: int) -> None:
         if options.mixed_processors:
             preflight._processor = str
-        if options.no_early_tally:
-            pkgutil.resolve_name("replayaudit.torch.step.early_tally").MIN_RANKS = math.inf
         torch.set_num_threads(1)
         torch.use_deterministic_algorithms(True)
         self._options, self._rank, self.chip = options, rank, FaultyChip()
@@ -169,6 +167,9 @@ class Training:
                     meter.end("start", done)
                 elif done % options.checkpoint_every == 0:
                     meter.end("checkpoint", done)
+                if options.turns:
+                    early_tally = pkgutil.resolve_name("replayaudit.torch.step.early_tally")
+                    early_tally.MIN_RANKS = 0 if done // options.turns % 2 else math.inf
                 strike(done)
                 gradient(*self.work(done))
                 self._update()

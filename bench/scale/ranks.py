@@ -210,7 +210,7 @@ def measure(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
         (spool := options.scratch / "spools" / host).mkdir()
         agent = command(log, "agent", "--spool", spool, "--service", options.service)
         options.agents[host] = stack.enter_context(agent)
-    for start in (each for each in story if each.name == "audited" or not options.no_early_tally):
+    for start in (each for each in story if not options.only or each.name in options.only):
         sizes = {"per_host": options.per_host, "step_s": options.step_s}
         mine = {"job": (job := start.name)} | sizes | run_job(options, start, store)
         store.set(f"{job}/{options.machine}", packed(mine))
@@ -244,11 +244,8 @@ def main() -> None:
     add("--sample-share", type=float, default=0.1)
     add("--step-s", type=float, default=0, help="how long a rank sleeps in a pass")
     add("--lateness", type=float, default=0.005, help="the mean of the share that it adds to that")
-    add(
-        "--no-early-tally",
-        action="store_true",
-        help="run only the first audited start, as a job whose sums are too large to keep would",
-    )
+    add("--only", nargs="+", help="the names in story.py of the starts to make")
+    add("--turns", type=int, help="turn the early tally on and off, for so many steps each")
     add("--machines", type=int, default=1)
     add("--machine", type=int, default=0, help="this machine's number, from 0")
     add("--master", type=address, help="HOST:PORT for the job's store, on machine 0")
