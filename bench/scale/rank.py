@@ -3,10 +3,8 @@
 import argparse
 import contextlib
 import json
-import math
 import os
 import pickle
-import pkgutil
 import random
 import signal
 import sys
@@ -167,9 +165,6 @@ class Training:
                     meter.end("start", done)
                 elif done % options.checkpoint_every == 0:
                     meter.end("checkpoint", done)
-                if options.turns:
-                    early_tally = pkgutil.resolve_name("replayaudit.torch.step.early_tally")
-                    early_tally.MIN_RANKS = 0 if done // options.turns % 2 else math.inf
                 strike(done)
                 gradient(*self.work(done))
                 self._update()

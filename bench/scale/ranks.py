@@ -245,7 +245,6 @@ def main() -> None:
     add("--step-s", type=float, default=0, help="how long a rank sleeps in a pass")
     add("--lateness", type=float, default=0.005, help="the mean of the share that it adds to that")
     add("--only", nargs="+", help="the names in story.py of the starts to make")
-    add("--turns", type=int, help="turn the early tally on and off, for so many steps each")
     add("--machines", type=int, default=1)
     add("--machine", type=int, default=0, help="this machine's number, from 0")
     add("--master", type=address, help="HOST:PORT for the job's store, on machine 0")

@@ -185,23 +185,9 @@ class LogWriter:
         self._add(partial(self._pack, packed := Slice(step), weights), 0, size_bytes)
         return packed
 
-    def write(
-        self,
-        packed: Slice,
-        frame: Frame,
-        details: Callable[[], bytes],
-        size: int,
-        total: Callable[[], int] | None = None,
-    ) -> None:
-        """Call it once its gradient has passed. The writer fills in the rest of `frame`.
-
-        If the frame's total is still on its way, `total` waits for it.
-        """
-
-        def write() -> None:
-            self._write(packed, frame._replace(total=total()) if total else frame, details)
-
-        self._add(write, 1, size + _STEP_BYTES)
+    def write(self, packed: Slice, frame: Frame, details: Callable[[], bytes], size: int) -> None:
+        """Call it once its gradient has passed. The writer fills in the rest of `frame`."""
+        self._add(partial(self._write, packed, frame, details), 1, size + _STEP_BYTES)
         self.newest_step = packed.step
 
     def write_state(self, packed: Slice, pieces: Iterable[Bytes], size_bytes: int) -> None:

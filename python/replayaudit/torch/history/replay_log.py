@@ -370,8 +370,7 @@ class ReplayLog:
         tallied = transcript.term, run.sums["logged"], combine(step.held)
         frame = Frame(step.weights.step, 0, *tallied, 0, 0, 0, 0)
         details = partial(_packed, step.details, step.tensors, self._reader.mark())
-        size_bytes = sum(each.nbytes for each in step.tensors)
-        writer.write(step.weights, frame, details, size_bytes, run.late_total)
+        writer.write(step.weights, frame, details, sum(each.nbytes for each in step.tensors))
 
     def _start(self) -> None:
         """Finds out whether the job can be logged, and what the run has chosen before."""

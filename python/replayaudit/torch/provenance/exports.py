@@ -14,7 +14,7 @@ import sys
 import threading
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import Any
 
@@ -72,8 +72,6 @@ class Exports:
         self._world, self._marks = world, marks
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
-        #: Whether the open update may have come from a wrong gradient. It may wait for other ranks.
-        self.has_doubtful_gradient: Callable[[], bool] = bool
         self.is_paused = False
         #: The newest checkpoints, which another thread may still be writing.
         self._checkpoints = deque[Path](maxlen=8)
@@ -298,8 +296,7 @@ class Exports:
         """That of the weights as they are now."""
         assert self._world
         lineage = copy.deepcopy(self._world.lineage)
-        is_spoiled = self.is_spoiled or self.has_doubtful_gradient()
-        lineage.grade = Grade.tainted if is_spoiled else min(lineage.grade, Grade.screened)
+        lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
         if self._open is not None:
             lineage.step, lineage.grade = self._open_step, min(lineage.grade, self._open)
         return lineage

@@ -66,21 +66,8 @@ class Crashes:
         work = world.work(Work.exchange, digest(world.lineage.state, world.rank))
         case = CaseFile(work=work, suspects=chips, note=CRASHED.format(world.chip.name))
         doubt_faulty(world, case, (), alone=True)
-        world.note_suspects(chips, alone=True)
-        self._send(case)
-
-    def report_untraced(self, note: str) -> None:
-        """Makes all chips suspects, for a step that is wrong. Every rank sends the same case."""
-        world = self._world
-        if len(world.roster.chips) > MAX_SUSPECTS:
-            note += "; there may be more suspects than are listed"
-        world.log_alarm(world.step, note)
-        work = world.work(Work.exchange, digest(world.lineage.state))
-        self._send(CaseFile(work=work, suspects=world.roster.chips[:MAX_SUSPECTS], note=note))
-
-    def _send(self, case: CaseFile) -> None:
-        world = self._world
         world.spool.case_file(case)
+        world.note_suspects(chips, alone=True)
         self._lane.post("case", case.SerializeToString())
         for other in self._neighbours(1):
             with contextlib.suppress(PeerLostError):

@@ -30,16 +30,6 @@ class ConstantBuffers:
         self._watched = [(n, t, internals.version_of(t)) for n, t in named if _can_watch(t)]
         self._then = self._held.hold([each for _, each, _ in self._watched])
 
-    def so_far(self) -> tuple[list[Fingerprint], list[Fingerprint]]:
-        """The fingerprints, before and now, of those whose writes PyTorch has not counted.
-
-        It holds them again. So a later change is found at rest, unless software has had a pointer.
-        """
-        rows = zip(self._watched, self._then, strict=True)
-        same = [(t, then) for (_, t, was), then in rows if internals.version_of(t) == was]
-        same = [each for each in same if has_memory(each[0])]
-        return [then for _, then in same], self._held.hold([each for each, _ in same])
-
     def end_gradient(self) -> list[list[Fingerprint]]:
         """Returns what must be resolved. Only those that have lost their flags are read."""
         watched = zip(self._watched, self._then, strict=True)
