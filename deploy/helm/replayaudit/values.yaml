@@ -1,5 +1,5 @@
 # Build it from the Dockerfile, and push it to a registry of your own.
-image: replayaudit:0.4.0.dev10
+image: replayaudit:0.4.0.dev11
 
 service:
   # 3 or 5. It is fixed once the cluster has formed; docs/operations.md says how to add or remove a node.
