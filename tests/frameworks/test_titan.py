@@ -184,6 +184,15 @@ def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(jo
     assert job.outcome()[0] == unaudited[0]
 
 
+def test_verify_refuses_a_checkpoint_that_torchtitan_itself_wrote(job, unaudited):
+    recipe = {"checkpointer.keep_latest_k": 3, "checkpointer.last_save_model_only": False}
+    good, bad = (job.output / f"checkpoint/step-{step}" for step in (3, 8))
+    prove_refuse_and_resume(job, partial(job.errors, recipe), good, bad, flip_step=5)
+    dcp_to_torch_save(bad, job.root / "whole.pt")
+    whole = torch.load(job.root / "whole.pt", weights_only=False)
+    assert {name: whole[name].numpy().tobytes() for name in unaudited[0]} == unaudited[0]
+
+
 def have_poor_storage():
     """One file cannot be seen, and what is deleted in the background takes until the next save."""
     is_file, delete = os.path.isfile, shutil.rmtree

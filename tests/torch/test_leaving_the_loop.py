@@ -316,14 +316,16 @@ def leaves_after(me, last, halves_every=0, warms_up=False):
 
 
 @pytest.mark.parametrize("warms_up", [False, True])
-def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(tmp_path, warms_up):
+@pytest.mark.parametrize(("stops", "first"), [((3, 4), 1), ((3, 4, 5), 5)])
+def test_a_job_that_is_preempted_between_its_checkpoints_goes_on_by_itself(
+    tmp_path, warms_up, stops, first
+):
     train = partial(run, tmp_path, leaves_after, ranks=2, checkpoint_every=10)
-    for step in 3, 4:
+    for step in stops:
         left = train(step, 0, warms_up)
         assert (left.error, left.recommended) == ("", step)
-    assert train(5, 0, warms_up).error == ""
     last = train(None, 0, warms_up)
-    assert (last.error, list(last.states)) == ("", [5, 6])
+    assert (last.error, list(last.states)) == ("", [*range(first, 7)])
     assert last.first_difference(train(None, 0, warms_up, audited=False)) is None
 
 

@@ -142,6 +142,17 @@ def test_a_team_gives_no_step_after_damage_in_a_partners_log(faulty):
     assert found == ALL_MATCH | {3: "differs", 4: "rank 0's log is cut or damaged at step 4"}
 
 
+def test_a_team_gives_no_step_after_a_cut_in_the_file_that_it_shares(faulty):
+    [path] = faulty.glob("run/replay-log/rank-0/*.aside")
+    key, launch = (faulty / "run/key").read_bytes(), path.name.rpartition("-")[0]
+    block, data = BlockLog(Folder(path.parents[1]), key, launch, range(2)), path.read_bytes()
+    details = [block.packed_details(r, block.first([r], 4, STEP)[0]) for r in range(2)]
+    end, rank = max((data.rindex(each) + len(each), r) for r, each in enumerate(details))
+    os.truncate(path, end - 1)
+    found = findings(replayed(faulty, pipelines, "", 4, ["s0", "s1"]))
+    assert found == ALL_MATCH | {3: "differs", 4: f"rank {rank}'s log is cut or damaged at step 4"}
+
+
 @pytest.mark.parametrize(
     ("hosts", "problem"),
     [(["s0"], "a replica of this job has 2 ranks"), (["h1", "s0"], "h1 is the host in doubt")],
