@@ -194,6 +194,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of replayed updates](independent-review-of-replayed-updates.md) |
 | | [An independent review for 0.4.0](independent-review-for-0.4.0.md) |
 | | [A check of the tests that the fixes for 0.4.0.dev10 changed](a-check-of-the-tests-changed-for-0.4.0.dev10.md) |
+| | [A check of the tests that changed for 0.4.0.dev11](a-check-of-the-tests-changed-for-0.4.0.dev11.md) |
 
 ## Bugs
 
