@@ -10,7 +10,7 @@ An independent review, by a model that wrote none of the changes, read every cha
 | A cut in a partner's log, in `test_replay_teams.py` | A flipped byte, as two ranks share the file | **Weaker:** no test cut a shared file. One does now |
 | TorchTitan's `test_verify_refuses_...` | It refuses the audit's whole copy, which is now the newest | **Narrower.** A new test refuses a checkpoint that TorchTitan wrote |
 | `rerun_at_a_restart` in `test_no_trace.py` | It hides the buckets' order, to force a second run | As strict. A new case has views with a known order |
-| Promises 74 and 100 | From 16 ranks on, a wrong sum may be applied, though never saved | **Weaker promises,** for speed. Only `test_early_tally.py` lowers that threshold, and `make lost-ranks` has 4 ranks |
+| Promises 74 and 100 | From 16 ranks on, a wrong sum may be applied, though never saved | **Weaker promises,** for speed. The early tally has since been taken out, and both are as they were |
 | Two other tests in `test_leaving_the_loop.py` | Short jobs repeat more steps. A refusal needs the checkpoint's name | Deliberate, by the same fix. Both compare the bits |
 | `test_many_ranks.py` | Two hosts are lost first, in 17 steps for 15 | As strict: the chip is still named in the step of its flip |
 | `test_a_job_whose_last_save_fails_does_not_end_well` | It wants an exit code, not an exception | As strict. The saved steps are still checked, and so is the export |
@@ -22,3 +22,5 @@ An independent review, by a model that wrote none of the changes, read every cha
 At ad28f014 `make check-promises` found no broken promise with seed 7848, in 69 jobs with 73 node faults, 30 process faults and 73 chip faults.
 
 The phase "step log" of `make lost-ranks` strikes as the first save begins, since 4 ranks send no step logs. In a single trial with blocks of 2 ranks and the early tally's threshold at 2, a kill, a pause and a freeze of a rank that sends its step log did no harm.
+
+In a second run of `make lost-ranks`, every restart case passed, but three others ended with "evidence stays in the spools". In the one whose folder was kept, a kill had left an empty temporary file, which the check took for a record. It now passes over those. The other two, with a frozen rank, are unexplained, and the run was not repeated.
