@@ -60,6 +60,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A smaller step log, in fewer files](a-smaller-step-log.md) |
 | | [One tree for all of the audit's messages](one-tree-for-all-ranks.md) |
 | | [Where the time goes at 4,096 ranks](where-the-time-goes.md) |
+| | [What the brief's run loses at 4,096 ranks](what-the-briefs-run-loses.md) |
 | | [Old step logs are packed, and deleted only behind proofs](old-step-logs.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
@@ -126,7 +127,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [The costs that were still unmeasured](the-costs-that-were-unmeasured.md) |
 | | [Forty days of restarts](forty-days-of-restarts.md) |
 | | [Saving in the background](saving-in-the-background.md), [in two rounds](a-save-in-two-rounds.md), and [training that waits for no file](training-waits-for-no-file.md) |
-| | [Leads after 0.4.0](leads-after-0.4.0.md), and [after 0.4.0.dev10](leads-after-0.4.0.dev10.md) |
+| | [Leads after 0.4.0](leads-after-0.4.0.md), [after 0.4.0.dev10](leads-after-0.4.0.dev10.md) and [after 0.4.0.dev11](leads-after-0.4.0.dev11.md) |
 | **Recovery** | [Drawn faults under `supervise`](a-campaign-of-recoveries.md) |
 | | Not in the product: [a run on an object store](object-stores.md), [its checkpoints](checkpoints-on-a-store.md) |
 | | [Object stores in Go](object-stores-in-go.md) |

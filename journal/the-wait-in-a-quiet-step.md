@@ -2,8 +2,7 @@
 
 **The problem.** At 4,096 ranks the audit may add 0.12 s to a quiet step. [It added 1.2 s](the-whole-story-at-scale.md): a rank waited 0.8 s in its tally, and made 8 collectives where the job makes 4.
 
-**The outcome.** From 16 ranks on, no rank waits for a quiet step's tally. The price is that a wrong sum is applied before it is found, though it is never saved.
-**A 70B job does not get this gain,** since it needs room for a copy of the terms of its large sums. Nor has it run on a GPU.
+**The outcome: the limit is missed, and a quiet step still waits for one tally.** We built an early tally for which no rank waits, and [took it out again](#why-it-was-taken-out). To revert 87225e9b brings it back.
 
 ## What the tally costs
 
@@ -14,7 +13,7 @@ Each figure is the mean of 20 steps, against an unaudited run with the same slee
 |---|---|---|
 | The tally after the gradient | 287, 274, 293 | 202, 212, 198 |
 | A first early tally, 229a88b4 | 26, 30, 48 | 33, 40, 34 |
-| **The early tally, as shipped** | 119, 21, 20 | 43, 41, 38 |
+| The second early tally | 119, 21, 20 | 43, 41, 38 |
 
 So about 35 ms are the checks, 80 the tree's hops, and 165 the barrier itself: unaudited, a rank that leaves the sum early can make up for being slow in the next step. A faster tree cannot reach the limit.
 The machine's load was over 70 during the round of 119 ms, which is our guess at its cause.
@@ -25,10 +24,10 @@ Whether a step's last sum was right is known only after it, and only to some ran
 
 | the tally is read | hides | |
 |---|---|---|
-| As the gradient ends | nothing | Kept for small jobs, and for any step that is not quiet |
+| As the gradient ends | nothing | **Kept** |
 | After the update, as [`late_tally`](reading-the-tally-late.md) did | On a GPU, the host's wait for its device. It was posted only then too, so it hid no wait for other ranks. Posted earlier it would hide 0.18 s at most, by `estimate` | Deleted. It served no framework, and [could hang a job](bugs/the-late-tally-hangs-a-job.md). A job that had turned it on loses a predicted 2 points on GPUs |
 | A whole step late, with a copy of the state | all | Not built. Every outlier's sample would run after the script has moved on, and no framework could write a rescue |
-| **In two parts** | all | Chosen, at the second try |
+| In two parts | all | Built twice, and taken out twice |
 
 ### The first try
 
@@ -50,9 +49,9 @@ So a11bc1aa took it out again. A large group's checksums can be [unclear](sums-w
 | Give the last sums twins | It doubles the bytes that nothing hides |
 | Keep the old weights, and rerun a step late | The script has moved on by then, and a framework may be saving |
 | End as after a crash, and have the restart wait in that step | A healthy job loses its steps since the last checkpoint |
-| **Keep the terms, and make only that sum again** | Chosen. We had wrongly taken it that the script must run again |
+| Keep the terms, and make only that sum again | The second try. We had wrongly taken it that the script must run again |
 
-### As shipped
+### The second try
 
 | question | answer |
 |---|---|
@@ -83,6 +82,29 @@ It would still hold its last sum, the embedding's and the output layer's: 8.4 GB
 
 We do not know what its wait costs on real hardware. The tree is [predicted](one-tree-for-all-ranks.md) to take 5 ms there, and nobody has measured how unevenly 4,096 GPUs leave a sum.
 
+## Why it was taken out
+
+One job of 4,096 ranks took turns, four steps each way, with [steps of 6 s](what-the-briefs-run-loses.md). These are the mean seconds of each turn, in order, without its first step, which pays for the turn before:
+
+| early | waits | early | waits | early | waits | early |
+|---|---|---|---|---|---|---|
+| 7.30 | 7.94 | 7.65 | 8.50 | 7.72 | 8.66 | 8.02 |
+
+So it gained about 0.7 s a step. The second turn that waits had a save. Yet in another job it was still 0.65 s slower than a plain step, so it did not reach the limit.
+
+That benchmark sums in groups of eight, which keep no terms. The 70B job would gain nothing. And in 20 minutes an independent review on 16 and 32 ranks found eight bugs. Three were mended, and are linked above. These were left:
+
+| find | |
+|---|---|
+| A huge gradient in one more micro-batch had the next step sampled | **A wrong answer:** the job saved wrong weights, and suspected nobody |
+| A checkpointed forward pass after `backward()`, now and then | It stopped a healthy job |
+| An unclear sum in a step that had no room for its terms | It stopped a healthy job, and all chips were suspects |
+| A metric's all-reduce, and then `torch.save` | A healthy export was tainted |
+| Lightning's `save_on_exception` | It wrote the wrong weights, without a certificate |
+
+Most have one cause: a rank must guess from the step before when its gradient is complete, and what it does after that can have no rerun. 18a8e87f answers the first three in part, and was not reviewed.
+We would not give up "a wrong step is never applied" for a gain that the brief's job cannot have.
+
 ## The checksums' collectives
 
 They ran beside the job's last sum. But they add packets, which the cluster's tunnels limit. Over gloo, eight ranks sent 865 to 870 TCP segments for one of the benchmark's sums, and 218 to 221 for its checksums (three times 20 sums, by the kernel's count).
@@ -99,9 +121,8 @@ With an early tally, a CPU launches them after the job's sums, and the tally's t
 
 A signal that comes during an update now takes effect a step later. Ranks still ask each other after a validation.
 
-## Who still waits
+## Who waits more than once
 
-- A sampled step, the step after a sample or a save, and a start's first two steps take the usual tally.
 - A GPU with over 256 MiB of state, a job that repairs, and the step before a sample give the update a tally of its own.
 - A job with 16-bit sums makes its known sums, and adds up its buckets, between the gradient and the tally.
 - `Trainer` with `enable_jit_checkpoint` takes a round in each step. So does a framework while it writes a save in the background.

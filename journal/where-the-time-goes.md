@@ -129,7 +129,4 @@ Nothing larger than 4,096 ranks was tried.
 
 ## The brief's own run
 
-The question for a cluster: what do 4,096 ranks lose with steps of 6 s, uneven ranks, the log, background saves, and hosts that die in a step and in a save?
-One machine has room for about 128 ranks, and no network or shared storage to queue at.
-
-After the changes, the same question, and two more: what does a quiet step cost a job that gets no early tally, and what do a restart and a replayer's step cost at 16,384 ranks?
+[A later measurement](what-the-briefs-run-loses.md) has steps of 6 s, and hosts that die.

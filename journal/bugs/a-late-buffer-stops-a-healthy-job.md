@@ -11,3 +11,5 @@
 **Test.** `test_a_healthy_job_waits_for_no_quiet_tally_and_keeps_its_bits`, for a late write, in `tests/torch/test_early_tally.py`.
 
 **Cost.** Damage is missed if it strikes between that tally and the gradient's end, in a buffer whose pointer a kernel takes in that time.
+
+**Since.** The early tally was [taken out](../the-wait-in-a-quiet-step.md#why-it-was-taken-out), with this fix and its test. It was never released.

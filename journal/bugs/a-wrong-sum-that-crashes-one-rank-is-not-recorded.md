@@ -11,3 +11,5 @@
 **Test.** `test_a_wrong_sum_that_fails_one_ranks_script_still_makes_suspects`, in `tests/torch/test_early_tally.py`.
 
 **Cost.** With no inquest, all chips are suspects, and not only the group's.
+
+**Since.** The early tally was [taken out](../the-wait-in-a-quiet-step.md#why-it-was-taken-out), with this fix and its test. It was never released.

@@ -11,3 +11,5 @@
 **Test.** `test_exported_weights_are_tainted_just_if_their_sum_was_wrong`, in `tests/torch/test_early_tally.py`.
 
 **Cost.** An export may wait for the slowest rank's gradient and one round. One from a step with unclear checksums is tainted, even if they then prove to be rounding.
+
+**Since.** The early tally was [taken out](../the-wait-in-a-quiet-step.md#why-it-was-taken-out), with this fix and its test. It was never released.
