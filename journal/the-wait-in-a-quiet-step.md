@@ -58,15 +58,16 @@ So a11bc1aa took it out again. A large group's checksums can be [unclear](sums-w
 |---|---|
 | When is it tried? | If the last usual tally was all 0, the update before rides, `on_error` is `stop`, and the job has no suspect. All ranks know those alike |
 | What if ranks differ? | What only one rank knows goes into its sign: that its last step did work after that point, had single messages, or had no room for its terms. A rank that never comes to that point, or fails, gives a sign too. A sign for nothing pauses it for 100 steps |
-| An unclear sum | Its group sums the kept terms again, with a twin and the known sums. That kind then keeps its twins. If a term is lacking, the sum counts as wrong |
+| An unclear sum | Its group sums the kept terms again, with a twin and the known sums. That kind then keeps its twins. If a term is lacking, see the outlier |
 | A product or a change at rest after the post | Witnesses replay a call that failed its checksum, so a CPU is still named. Anything else makes a suspect, as there is no rerun. There is no rescue |
-| An outlier after the post | The next step gets its sample. After anything late, the job waits for its tallies until it is restarted |
+| An outlier after the post | Only a rerun could tell. So the job stops unsaved and accuses nobody, and its restart has no early tally. After anything late that it survives, the job waits for its tallies until it is restarted |
 | The rest of the fields, and the log's total | The same thread sums them at once, in a second round. So any rank can learn alone whether the step was wrong |
 | A script that raises on a wrong sum | That rank reports a case alone, with all chips as suspects |
 | Exported weights | Their note waits for that second round. They are tainted if it fails, is unclear, or never ends |
 | Why 16 ranks? | A smaller job would lose its rescue after a wrong sum, and the stand-in spent [1% in tallies on 4 machines](one-tree-for-all-ranks.md), and 2 to 3% on 16 |
 
-An independent review on 16 ranks found three bugs: [a late buffer](bugs/a-late-buffer-stops-a-healthy-job.md), [a crash](bugs/a-wrong-sum-that-crashes-one-rank-is-not-recorded.md) and [an export](bugs/an-export-of-a-wrong-sum-outlasts-a-kill.md). Two had one cause: the second round then carried only the log's total. The figures here are from before their fixes.
+An independent review on 16 ranks found three bugs: [a late buffer](bugs/a-late-buffer-stops-a-healthy-job.md), [a crash](bugs/a-wrong-sum-that-crashes-one-rank-is-not-recorded.md) and [an export](bugs/an-export-of-a-wrong-sum-outlasts-a-kill.md). Two had one cause: the second round then carried only the log's total. It then found [three more](bugs/work-after-the-early-tally-is-misjudged.md), in steps that do more work than the one before.
+After the first three fixes the benchmark gave 12, 18 and 19 ms, and 8, 22 and 25 without delays, on a quieter machine. All other figures are from before the fixes.
 
 With it forced on from 2 ranks, 267 earlier tests of the step, of leaving, of sums and of healthy jobs passed, but for 15. Eleven of those assert that a wrong sum is not applied, and four count tallies or the order of collectives. At their own sizes they hold unchanged.
 Of 461 more, on Lightning, TorchTitan, Megatron, Llamas, exports and replayers, one failed, for the same reason as those eleven. Not all of them have a step that is early.

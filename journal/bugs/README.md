@@ -789,6 +789,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Without a quorum the Slurm prolog passed a named host](the-prolog-passes-a-named-host.md)
 - [Without reruns, a batch of one row made a healthy host the lone suspect](a-guess-about-recomputation-makes-a-suspect.md)
 - [Without root, a verifier could not write beneath another group's folder](a-verifier-cannot-write-beneath-another-groups-folder.md)
+- [Work after the early tally was misjudged](work-after-the-early-tally-is-misjudged.md)
 - [Workers got the operator's credential](workers-get-the-operators-credential.md)
 - [Workers still barred a repaired chip as a witness](workers-bar-a-repaired-witness.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](zero-3-forgets-weights-that-are-loaded-late.md)

@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 import torch
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.group.tally import Tally
@@ -89,6 +90,8 @@ def train(me, wrap, event="", at=AT, waits=None):
         me.gradient(gradient, rows, torch.tensor(1000.0 if is_due("a spike") else 1.0))
         optimizer.step()
         optimizer.zero_grad()
+        if event == "rounding":
+            await_checksums(me)
     assert not (me.audit and waits) or [tallies[6], tallies[7]] == waits
 
 
@@ -271,6 +274,52 @@ def one_rank_fails_on_a_wrong_sum(me, mark):
 def test_a_wrong_sum_that_fails_one_ranks_script_still_makes_suspects(tmp_path):
     got = run(tmp_path, one_rank_fails_on_a_wrong_sum, tmp_path / "mark", **OPTIONS)
     assert (got.listed_suspects, got.named) == ({"h0", "h1", "h2"}, set())
+
+
+def await_checksums(me):
+    """Their limit goes by the step in progress, and another thread compares them."""
+    if me.audit:
+        me.audit._stepper.has_doubtful_gradient()
+
+
+def works_more_in_step_6(me, how):
+    def gradient(rows, size):
+        checkpoint(model, rows, use_reentrant=False).square().mean().backward()
+        if NOW["step"] == AT and how == "evaluates":
+            checkpoint(model.module, rows.cos(), use_reentrant=False)
+        elif NOW["step"] == AT:
+            (model(rows.cos()).square().mean() * size).backward()
+
+    early_tally.MIN_RANKS, model = 2, DDP(mlp())
+    if how == "has no room":
+        pose_as_a_large_group(rounds_badly_from=AT)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for rows in me.steps(model, optimizer, STEPS):
+        size = torch.tensor(1000.0 if how == "has a spike" and me.rank == 1 else 1.0)
+        me.gradient(gradient, rows, size)
+        optimizer.step()
+        optimizer.zero_grad()
+        await_checksums(me)
+
+
+def test_a_late_forward_pass_that_is_never_recomputed_stops_no_job(tmp_path):
+    got = run(tmp_path, works_more_in_step_6, "evaluates", **OPTIONS)
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), STEPS)
+
+
+@pytest.mark.parametrize("how", ["has a spike", "has no room"])
+def test_what_only_a_rerun_could_clear_is_not_saved_and_the_restart_decides(tmp_path, how):
+    options = OPTIONS | {"max_spare_bytes": 30_000, "checkpoint_every": 3}
+    got = run(tmp_path, works_more_in_step_6, how, **options)
+    assert "only a rerun" in got.error and saved_steps(got) == [0, 3] and not got.listed_suspects
+    got = run(tmp_path, works_more_in_step_6, how, **options)  # Step 6 is its third.
+    oracle = run(tmp_path, works_more_in_step_6, how, audited=False)
+    assert (got.error, got.listed_suspects, got.states[STEPS]) == ("", set(), oracle.states[STEPS])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rerun could clear it")
+def test_a_late_false_alarm_stops_no_job(tmp_path):
+    assert not run(tmp_path, works_more_in_step_6, "has a spike", **OPTIONS).error
 
 
 def uneven(me, how):

@@ -6,6 +6,7 @@ and the restart goes back to the last checkpoint.
 """
 
 import contextlib
+import logging
 import os
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.gradients import UNTOLD
 from replayaudit.torch.replay.runner import exchange_failed
 from replayaudit.torch.replay.unclear_sums import sum_unclear_again
 from replayaudit.torch.screen.exchange import Exchange
@@ -25,6 +27,12 @@ from replayaudit.torch.step.leaving import PATIENCE_S
 from replayaudit.torch.step.parts import Parts
 
 UNANSWERED = "a message that is sent in the gradient or the update must arrive there"
+UNDECIDED = (
+    "step %d did more work than the step before, and only a rerun could tell whether %s is an "
+    "error. So it is not saved. Start the job again: it will then wait for each tally"
+)
+
+log = logging.getLogger("replayaudit")
 
 
 @dataclass(slots=True)
@@ -42,14 +50,23 @@ class Untold:
     told: Future[dict[str, int]] = field(init=False)
     #: Whether a case about it has gone to the service.
     is_recorded: bool = False
+    _own: dict[str, int] = field(default_factory=dict)
     _pid: int = field(default_factory=os.getpid)
 
     def completed(self, fields: dict[str, int]) -> dict[str, int]:
         """This rank's fields, once its sums' checksums are compared. It is for the thread."""
         if (sums := self.exchange.sums).checksums.are_late:
             sums.compare_late_checksums()
-        unclear = any(sums.checksums.unclear)
-        return fields | {"inexact": self.exchange.has_inexact_sum(), "unclear": unclear}
+        # Work after the early tally has had checksums, as in a job without reruns. So here too, a
+        # recomputation that the script may have changed is no alarm.
+        recorder = self.recorder
+        self._own = fields | {
+            "alarms": bool(recorder and recorder.alarm(guesses=False)),
+            "guesses": bool(recorder),
+            "inexact": self.exchange.has_inexact_sum(),
+            "unclear": any(sums.checksums.unclear),
+        }
+        return self._own
 
     def has_news(self) -> bool:
         """It waits until all ranks have ended that gradient. Any thread may ask."""
@@ -59,7 +76,8 @@ class Untold:
         """Also if the ranks cannot tell any more. A rank may ask alone, and waits likewise."""
         with contextlib.suppress(Exception):  # A forked child has no such thread.
             sums = self.told.result(None if os.getpid() == self._pid else 0)
-            return _has_failed(sums) or any(sums[each] for each in ("unclear", "misuse", "unvoted"))
+            doubts = "unclear", "outliers", "misuse", "unvoted"
+            return _has_failed(sums) or any(sums[each] for each in doubts)
         return True
 
     def is_known_to_be_wrong(self) -> bool:
@@ -82,18 +100,34 @@ class Untold:
             refuse(world, UNANSWERED if sums["unanswered"] else self.misuse)
         has_changed = sums["changed"] or is_one_ranks
         if sums["unclear"] and not (sums["alarms"] or has_changed or exchange_failed(sums)):
-            sums["inexact"] = sum_unclear_again(world, exchange)
+            if (is_wrong := sum_unclear_again(world, exchange)) is None:
+                self._give_up(parts, "unclear", "the rounding of a sum")
+            sums["inexact"] = bool(is_wrong)
         signs = {"alarms": sums["alarms"] or has_changed, "exchange": exchange_failed(sums)}
         if reasons := reasons_in(signs):
             parts.writer.exports.doubt_update()
             finding = self._inquest(parts, reasons[0], bool(has_changed), bool(signs["exchange"]))
             self.is_recorded = True
             parts.response.to(finding, repairable=False)
+        if 0 < 2 * sums["outliers"] <= world.group.size:  # Otherwise most gradients have grown.
+            self._give_up(parts, "outliers", "a huge gradient")
+        if self.recorder:
+            log.warning(UNTOLD, world.chip.name, world.step, self.recorder.alarm())
         parts.coverages.missed_a_message |= bool(sums["misfit"])
-        if sums["outliers"] or sums["infinite"] or sums["owed"]:
+        if sums["outliers"] or sums["infinite"] or sums["owed"] or sums["guesses"]:
             parts.gradients.owe_a_sample()
         grade = Grade.sampled if sums["unseen"] or sums["owed"] else Grade.clean
         return grade, exchange if exchange.left_out else None
+
+    def _give_up(self, parts: Parts, sign: str, what: str) -> None:
+        """Stops the job and accuses nobody. A start that comes to this step has no early tally."""
+        world = parts.world
+        parts.writer.exports.doubt_update()
+        hosts = world.side_channel.union([world.chip.host] * bool(self._own[sign]))
+        if world.rank == 0:
+            world.folder.note_suspects_until({min(hosts): world.step})
+        finding = Finding(spoiled=True, unresolved=UNDECIDED % (world.step, what))
+        parts.response.to(finding, repairable=False)
 
     def _inquest(self, parts: Parts, reason: str, has_changed: bool, wrong_sum: bool) -> Finding:
         """As for a gradient that cannot be run again."""
@@ -113,8 +147,8 @@ class Untold:
             calls.by_sample |= self.exchange.only_a_sample_sees_it(calls.anyone)
         else:
             is_known = parts.world.chip.serial in calls.convicted
-            unexplained = recorder and not (is_known or recorder.evidence_is_complete)
-            calls.suspect(recorder.alarm() if recorder else "", when=unexplained)
+            unexplained = recorder and self._own["alarms"] and not recorder.evidence_is_complete
+            calls.suspect(recorder.alarm() if recorder else "", when=unexplained and not is_known)
         finding = parts.response.close(calls)
         finding.spoiled = True
         return finding
