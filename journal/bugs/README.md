@@ -143,6 +143,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job that kept its checkpoints got slower with each one](kept-checkpoints-slow-a-job-down.md)
 - [A job that woke after its successor took the run back](a-woken-job-takes-its-run-back.md)
 - [A job whose last save failed exited with 0](a-failed-last-save-ends-well.md)
+- [A second `Trainer` inherited the first one's patience](a-second-trainer-inherits-patience.md)
+- [`eval_on_start` ended a restarted job](an-evaluation-on-start-stops-a-restart.md)
+- [A `Trainer` restart loses an epoch's evaluation (open)](a-restart-loses-an-epochs-evaluation.md)
 - [Queued notes gave a restart other bits](queued-notes-change-a-restart.md)
 - [A job trained on a chip that its reopened case had convicted](job-trains-on-a-chip-that-its-reopened-case-convicts.md)
 - [A job without a credential could never ask the service](job-without-a-credential-cannot-ask.md)
@@ -736,6 +739,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Two kinds of note about suspects had one name](two-notes-of-suspects-share-a-name.md)
 - [Two kinds of right sum look wrong, and stop a healthy job](sums-that-look-wrong-stop-a-healthy-job.md)
 - [Two late findings missed an answer](two-late-findings-miss-an-answer.md)
+- [Two of Lightning's callbacks both wrote `last.ckpt`](two-savers-share-last.md)
 - [Two ranks that scaled their own gradients were stopped as suspects](two-ranks-with-their-own-numbers-are-stopped.md)
 - [Two replaced hosts lose the log](two-replaced-hosts-lose-the-log.md)
 - [Two tools took a healthy state for a fault](tools-take-a-healthy-state-for-a-fault.md)
@@ -781,6 +785,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](a-late-naming-lets-a-barred-witness-count.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](an-insecure-node-accepts-any-host-name.md)
 - [With an empty host name, nothing was certified and nothing said so](an-empty-host-name-silently-certifies-nothing.md)
+- [With `fp16_compress_hook`, a look back does not clear step 1 (open)](compressed-buckets-keep-step-1-in-doubt.md)
 - [With `REPLAYAUDIT_SERVICE` set, commands did not find a run that has its own service](variable-hides-a-runs-own-service.md)
 - [With standing agents a framework deleted what awaited a certificate](standing-agents-let-a-framework-delete-what-awaits-a-certificate.md)
 - [With TLS, a named host whose agent was down passed `check`](named-host-without-an-agent-passes-check.md)

@@ -14,4 +14,4 @@
 
 **Cost.** A proof takes two tries if a logged score of the script's own does not repeat.
 
-**Left.** The logged training loss is not compared, since a restart averages it over other steps. Nor is an evaluation that the verifier did not make. A score that is first read after the proof's end, or not by its name, is right only in the clean copy.
+**Left.** The logged training loss is not compared, since a restart averages it over other steps; `test_a_wrong_logged_loss_is_not_proved` is expected to fail. Nor is an evaluation that the verifier did not make. A score that is first read after the proof's end, or not by its name, is right only in the clean copy.

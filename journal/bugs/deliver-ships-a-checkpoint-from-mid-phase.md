@@ -12,4 +12,4 @@
 
 **Cost.** A finished run that is started again with fewer steps needs `--step`.
 
-**Left.** Between two phases, nothing shows that another is to come.
+**Left.** Between two phases, nothing shows that another is to come. `test_a_crash_between_phases_delivers_nothing` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a restart validates first. It needs its checkpoint's path if `EarlyStopping` goes by a score that only `on_train_epoch_end` logs.
 
-**Left.** The script's own `on_train_epoch_end` is still skipped there, since it may count on having seen a batch.
+**Left.** The script's own `on_train_epoch_end` is still skipped there, since it may count on having seen a batch. `test_a_restart_keeps_an_epochs_hook` is expected to fail.

@@ -9,6 +9,7 @@ from replayaudit.settings import OFFERED
 from tests.frameworks import test_deepspeed_restarts as deepspeed
 from tests.frameworks.test_lightning import SCRIPT
 from tests.support.framework_jobs import Job, edited, fault
+from tests.support.open_bugs import StillOpenError, promise
 from tests.torch import test_trainer_epochs as trainer
 
 RESTART = {"REPLAYAUDIT_RESUME": "recommended"}
@@ -71,24 +72,74 @@ def test_trainer_takes_no_step_after_its_early_stop(tmp_path, service):
         assert job.grades.keys() == {"checkpoint-3", "checkpoint-6"}
 
 
-@pytest.mark.parametrize("proofs", [[9], [6, 9]])
-def test_a_restart_does_not_renew_trainers_patience(tmp_path, service, proofs):
-    job = Job(tmp_path, service, edited(trainer.EXAMPLES / "trainer.py", tmp_path, trainer.EDITS))
-    lines = """import os, replayaudit.torch, transformers
+DIES = """import os, replayaudit.torch, transformers
 class Dies(transformers.TrainerCallback):
     def on_step_begin(self, args, state, control, **_):
         if str(state.global_step) == os.environ.get("DIES_AFTER"):
             raise replayaudit.torch.SetupError("a crash")
-trainer.add_callback(Dies())
-trainer.add_callback(transformers.EarlyStoppingCallback(2, 9.0))
+stops = lambda: [Dies(), transformers.EarlyStoppingCallback(2, 9.0)]
+for each in stops():
+    trainer.add_callback(each)
 trainer.train()"""
-    trainer.with_lines(job, lines)
+NEXT_TRAINER = """
+arguments.max_steps, data = 21, (trainer.train_dataset, trainer.eval_dataset)
+trainer = Trainer(trainer.model, arguments, None, *data, callbacks=stops())
+trainer.train(resume_from_checkpoint=True)"""
+BY_EPOCHS = {"save_strategy": "epoch", "metric_for_best_model": "loss", "max_steps": 15}
+
+
+def job_that_stops_early(tmp_path, service, then=""):
+    """An epoch has three steps. Only the first evaluation is an improvement."""
+    job = Job(tmp_path, service, edited(trainer.EXAMPLES / "trainer.py", tmp_path, trainer.EDITS))
+    trainer.with_lines(job, DIES + then)
     job.ranks = 2
-    given = {"save_strategy": "epoch", "metric_for_best_model": "loss", "max_steps": 15}
+    return job
+
+
+def last_save(job):
+    return max(int(name.split("-")[1]) for name in job.grades)
+
+
+@pytest.mark.parametrize("proofs", [[9], [6, 9]])
+def test_a_restart_does_not_renew_trainers_patience(tmp_path, service, proofs):
+    job, given = job_that_stops_early(tmp_path, service), BY_EPOCHS
     assert "a crash" in trainer.train(job, given, DIES_AFTER="7")
     assert trainer.train(job, given, **RESTART) == ""
     assert job.grades.keys() == {"checkpoint-3", "checkpoint-6", "checkpoint-9"}
     assert {trainer.prove(job, given, step) for step in proofs} == {"clean"}
+
+
+@pytest.mark.parametrize(
+    ("first_steps", "dies_after", "end"), [(6, "", 12), (15, "", 15), (6, "7", 12), (6, "10", 12)]
+)
+def test_a_second_trainer_has_its_own_patience(tmp_path, service, first_steps, dies_after, end):
+    job = job_that_stops_early(tmp_path, service, NEXT_TRAINER)
+    given = BY_EPOCHS | {"max_steps": first_steps}
+    if dies_after:
+        assert "a crash" in trainer.train(job, given, DIES_AFTER=dies_after)
+    assert trainer.train(job, given, **RESTART) == ""
+    assert last_save(job) == end
+
+
+@pytest.mark.parametrize("proofs", [[9], [6, 9]])
+def test_the_evaluation_at_a_restarts_start_stops_no_training(tmp_path, service, proofs):
+    job, given = job_that_stops_early(tmp_path, service), BY_EPOCHS | {"eval_on_start": True}
+    given["restore_callback_states_from_checkpoint"] = True
+    assert "a crash" in trainer.train(job, given, DIES_AFTER="7")
+    assert trainer.train(job, given, **RESTART) == ""
+    assert last_save(job) == 9
+    assert {trainer.prove(job, given, step) for step in proofs} == {"clean"}
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="Trainer begins the next epoch")
+def test_a_restart_keeps_an_epochs_evaluation(tmp_path, service):
+    job = job_that_stops_early(tmp_path, service)
+    given = BY_EPOCHS | {"save_strategy": "steps", "save_steps": 3}
+    assert trainer.train(job, given, "plain", audited=False) == ""
+    assert "a crash" in trainer.train(job, given, DIES_AFTER="7")
+    assert trainer.train(job, given, **RESTART) == ""
+    ends = {(job.root / each / "model.safetensors").read_bytes() for each in ("out", "plain")}
+    promise(len(ends) == 1)
 
 
 def test_deepspeed_leaves_the_schedule_out_only_of_its_base(tmp_path, service):
@@ -133,6 +184,14 @@ def test_a_restart_from_an_epochs_last_batch_has_the_unbroken_weights(
     torch.testing.assert_close(*ends, rtol=0, atol=0)
 
 
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="it may count on having seen a batch")
+def test_a_restart_keeps_an_epochs_hook(tmp_path, service):
+    halves = "lambda _, model: next(model.parameters()).data.mul_(0.5)"
+    hook = f"LambdaCallback(on_train_epoch_end={halves})"
+    unbroken, restarted = ends_after_a_restart_in_a_last_batch(tmp_path, service, hook, 1)
+    promise(all(torch.equal(unbroken[name], restarted[name]) for name in unbroken))
+
+
 def test_a_restart_from_a_batch_makes_up_the_validation_that_followed_it(tmp_path, service):
     edits = {
         "def configure_": VALIDATES,
@@ -168,6 +227,26 @@ def test_another_runs_last_checkpoint_keeps_its_name(tmp_path, service):
     other = {"REPLAYAUDIT_FOLDER": str(tmp_path / "other"), "REPLAYAUDIT_RUN": f"{job.run}-2"}
     assert job.train(out, REPLAYAUDIT_RESUME="from-scratch", **other)[0].error == ""
     assert (out / "last.ckpt").read_bytes() == before and (out / "last-v1.ckpt").exists()
+
+
+@pytest.mark.parametrize("second_is_whole", [True, False])
+def test_two_savers_keep_a_last_checkpoint_each(tmp_path, service, second_is_whole):
+    savers = (
+        "ModelCheckpoint(sys.argv[1], '{step}', save_last=True, every_n_train_steps=1), "
+        f"ModelCheckpoint(sys.argv[1], save_last=True, save_weights_only={not second_is_whole})"
+    )
+    job, out = fit_with(tmp_path, service, savers, 2), tmp_path / "out"
+    assert job.train(out)[0].error == ""
+    lasts = {each.name: "optimizer_states" in torch.load(each) for each in out.glob("last*.ckpt")}
+    assert lasts == {"last.ckpt": True, "last-v1.ckpt": second_is_whole}
+
+
+def test_weights_alone_do_not_replace_an_earlier_starts_whole_last_checkpoint(tmp_path, service):
+    saver = "ModelCheckpoint(sys.argv[1], save_last=True, save_weights_only='BARE' in os.environ)"
+    job, out = fit_with(tmp_path, service, saver), tmp_path / "out"
+    assert job.train(out)[0].error == ""
+    assert job.train(out, REPLAYAUDIT_RESUME="from-scratch", BARE="1")[0].error == ""
+    assert "optimizer_states" in torch.load(out / "last.ckpt")
 
 
 @pytest.mark.parametrize("how", ["True", "'link'", "True, save_weights_only=True"])

@@ -7,6 +7,7 @@ import pytest
 
 from tests.generated.options import CHOICES
 from tests.generated.run import Run
+from tests.support.open_bugs import StillOpenError, promise
 
 #: A line of each script, and what makes its monitored metric depend on a variable.
 SHIFTS = {
@@ -146,6 +147,26 @@ def test_a_wrong_score_that_is_yet_to_be_read_is_replaced_in_the_clean_copy(tmp_
     assert scores_once_proved(run, 8, "1") == [0, 1]
     assert not run.launch(SHIFT="0", REPLAYAUDIT_RESUME=run.copies()[4]).error
     assert 12 in run.saves()  # The wrong score would have stopped it.
+
+
+SHIFTS_THE_LOSS = """
+import os
+class Shifts(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        trainer._tr_loss += float(os.environ["SHIFT"])
+        control.should_log = True
+trainer.add_callback(Shifts())
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="a restart averages other steps")
+def test_a_wrong_logged_loss_is_not_proved(tmp_path, service):
+    run = run_that_reads_its_log(tmp_path, service, "1000", SHIFTS_THE_LOSS)
+    end = run.verify(run.saves()[4], [{"SHIFT": "0"}] * 2)[-1]
+    assert not end or "loss" in end
+    if not end:
+        state = json.loads(Path(run.copies()[4], "trainer_state.json").read_text())
+        promise(max(each["loss"] for each in state["log_history"] if "loss" in each) < 1000)
 
 
 def test_a_verifiers_own_wrong_score_does_not_get_into_the_log(tmp_path, service):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.distributed.tensor import DTensor
@@ -17,6 +18,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from replayaudit.torch import internals
 from replayaudit.torch.capture import transcript
 from replayaudit.torch.screen.coverage import REPEATED
+from tests.support.open_bugs import StillOpenError, promise
 from tests.support.service import BINARY
 from tests.torch.logged_jobs import findings, replay, replayer
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
@@ -90,6 +92,25 @@ def test_an_error_in_adding_to_a_summed_gradient_is_not_cleared(tmp_path, parall
     found = look_back(tmp_path, *job, ranks=ranks)
     assert "gradients changed after their sum" in found[FAULTY_STEP]
     assert found | {FAULTY_STEP: "matches"} == ALL_MATCH
+
+
+def compressing_job(me):
+    model = nn.Sequential(nn.Linear(32, 301), nn.GELU(), nn.Linear(301, 33))
+    model = DDP(model, bucket_cap_mb=0.01)
+    model.register_comm_hook(None, fp16_compress_hook)
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    for rows in me.steps(model, optimizer, STEPS, replay_log=True):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="its buckets have another dtype")
+def test_the_first_step_of_ddp_with_compressed_buckets_is_cleared(tmp_path):
+    assert not run(tmp_path, compressing_job).error
+    found = findings(replay(tmp_path, stretches=[(1, 0, STEPS)], script=compressing_job))
+    assert found | {1: "matches"} == ALL_MATCH
+    promise(found == ALL_MATCH)
 
 
 WRONG_UPDATES = "fsdp", "aten::sqrt", False, range(3, 31), 30

@@ -10,6 +10,7 @@ import torch
 
 from replayaudit.torch import SetupError
 from replayaudit.torch.leaving import Signals
+from tests.support.open_bugs import StillOpenError, promise
 from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
 from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
@@ -83,6 +84,18 @@ def has_phases(me, counts, dies_in):
 def test_the_end_of_a_first_phase_is_not_delivered_once_the_next_has_begun(tmp_path):
     done = deliver(run(tmp_path, has_phases, [2, 8], 3, ranks=2))
     assert done.returncode == 1 and "has begun to train since" in done.stderr
+
+
+def dies_between_phases(me):
+    has_phases(me, [2], None)
+    raise SetupError("a crash")
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="nothing shows that more is to come")
+def test_a_crash_between_phases_delivers_nothing(tmp_path):
+    got = run(tmp_path, dies_between_phases, ranks=2)
+    assert "a crash" in got.error
+    promise(deliver(got).returncode)
 
 
 def test_a_phase_that_a_restart_passes_over_finishes_nothing(tmp_path):
