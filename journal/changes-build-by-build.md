@@ -6,6 +6,9 @@ The changelog had grown to 20,000 words, mostly single fixes. It now has what a 
 
 ### Fixed
 
+- A restart keeps frozen layers, modes, an early stop, Lightning's average and DeepSpeed's schedule. Half an update gets no checkpoint.
+- A healthy host is no longer suspected for DDP's compressing hooks, an edited script or a scheduled constant.
+- The checks catch a wrong product that is no longer recomputed, a wrong cast before FSDP2's gather, and NaN from a sharded update.
 - A delivered model keeps its mark through a restore, an unmounting or a kill. `..` is right in a linked working folder.
 - A healthy DDP job with `bf16_compress_hook` or `fp16_compress_hook` no longer makes a suspect of a host.
 - A hook can call `replayaudit` again.

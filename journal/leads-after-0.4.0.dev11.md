@@ -5,7 +5,7 @@ The known issues have the open bugs that a test shows. These have no test yet. [
 ## Seen, and not explained
 
 - At 16,384 ranks [one block's log lacked a step](what-the-briefs-run-loses.md#16384-ranks), so the look back failed. The benchmark should keep the ranks' logs and `status` when that happens.
-- In one run of `make lost-ranks`, two cases with a frozen rank left evidence in the spools: `step log-2` and `inquest-0`. In a third case the check had taken an empty temporary file for a record.
+- In one run of `make lost-ranks`, two cases with a frozen rank left evidence in the spools: `step log-2` and `inquest-0`. In a third case the check had taken an empty temporary file for a record, which may be the cause of these too. Both then passed once.
 - With every check, `Trainer` was slower than 11fc7396 in [five pairs of six](the-hosts-python-again.md).
 
 ## May give a wrong answer
