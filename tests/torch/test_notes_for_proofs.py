@@ -1,6 +1,7 @@
 """What a job leaves in its folder, so that a later proof can begin as it did."""
 
 import fnmatch
+import time
 
 import torch
 
@@ -32,6 +33,9 @@ def with_storage_that_fails_the_last_log(me):
     model = DDP(mlp())
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
     for rows in me.steps(model, optimizer, 3):
+        deadline = time.monotonic() + 60  # Another thread writes it, and may not have tried yet.
+        while is_down[0] and NOW["strikes"] < notes._TRIES and time.monotonic() < deadline:
+            time.sleep(0.01)
         is_down[0] = NOW["step"] == 2
         me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
         optimizer.step()
@@ -40,7 +44,7 @@ def with_storage_that_fails_the_last_log(me):
 
 def test_a_step_log_that_the_storage_refused_is_written_as_the_job_ends(tmp_path):
     got = run(tmp_path, with_storage_that_fails_the_last_log, ranks=2)
-    assert got.strikes and not got.error
+    assert got.strikes >= notes._TRIES and not got.error
     assert len(StepLog.read(got.folder, "attempt-1-step-2", 1).entries) == 2
 
 
