@@ -1,6 +1,6 @@
 # A check of the tests that changed for 0.4.0.dev11
 
-An independent review, by a model that wrote none of the changes, read every change to an existing test from 11fc7396 to ad28f014. Every case that it restored passes.
+An independent review, by a model that wrote none of the changes, read every change to an existing test from 11fc7396 to ad28f014, and two later ones. Every case that it restored passes.
 
 | Test | Change | Finding |
 |---|---|---|
@@ -17,6 +17,8 @@ An independent review, by a model that wrote none of the changes, read every cha
 | Other expected failures, in `test_recoveries.py`, `test_endings.py`, `test_lightning_restarts.py`, `test_unrepeatable_scores.py`, `test_leaving_the_loop.py`, `test_progress.py` and `test_woken_jobs.py` | The marks went | Each keeps its workload and its assertion, or a stricter one. A job that hangs in its first save is a new expected failure |
 | `test_late_tally.py` with its expected failure, and the test of `from_rank_before` | Deleted | So is their code. `test_group.py` tests the latter's one use, with as many ranks |
 | Two other tests in `test_titan.py` | They expect the whole copy's grade too | As strict |
+| `test_a_step_log_that_the_storage_refused_is_written_as_the_job_ends`, in c12b719a | The storage stays down until it has refused every try of one write | As strict as at 11fc7396. It passes with the notes' thread slowed, and fails for the missing log if failed notes are not tried again |
+| `test_a_restart_does_not_renew_trainers_patience`, in f6059711 | Its set-up is shared with new tests | As strict: the same callbacks, settings, crash, assertions and proofs |
 | All others | Set-up follows the code, or cases are added | As strict, or stricter |
 
 At ad28f014 `make check-promises` found no broken promise with seed 7848, in 69 jobs with 73 node faults, 30 process faults and 73 chip faults.
@@ -24,3 +26,5 @@ At ad28f014 `make check-promises` found no broken promise with seed 7848, in 69 
 The phase "step log" of `make lost-ranks` strikes as the first save begins, since 4 ranks send no step logs. In a single trial with blocks of 2 ranks and the early tally's threshold at 2, a kill, a pause and a freeze of a rank that sends its step log did no harm.
 
 In a second run of `make lost-ranks`, every restart case passed, but three others ended with "evidence stays in the spools". In the one whose folder was kept, a kill had left an empty temporary file, which the check took for a record. It now passes over those. The other two, with a frozen rank, are unexplained, and the run was not repeated.
+
+`test_a_start_and_a_restart_train_on_while_the_storage_hangs` counted on the notes' thread coming to the storage before the job's last step. It passed with a delay of 0.3 s before each note, but failed with 2 s. The storage now hangs until it holds that thread, and the assertions are the same.

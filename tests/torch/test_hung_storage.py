@@ -1,6 +1,7 @@
 """Training waits for no file: it goes on while the run's folder hangs, and its notes follow."""
 
 import threading
+import time
 
 import pytest
 import torch
@@ -20,11 +21,20 @@ def count_call(module, _):
     module.calls += 1
 
 
+def await_hold(storage, thread):
+    """On a busy machine, that thread may not have come to the storage in all these steps."""
+    deadline = time.monotonic() + 30
+    while thread not in storage.held and time.monotonic() < deadline:
+        time.sleep(0.01)
+
+
 def through_a_hang(loop, count, options):
     storage, spending.REVIEW_STEPS = HungStorage(loop.folder), 2
     loop.model.module.register_buffer("calls", torch.zeros(()))
     loop.model.module.register_forward_pre_hook(count_call)
     for done in loop.steps(count, **OPTIONS, **options):
+        if done == count - 1 and loop.rank == 0:
+            await_hold(storage, "replayaudit notes")
         storage.mend() if done == count - 1 else storage.hang()
     assert loop.audit.lineage.last_passed_sample.step > count - 8 and not loop.audit.failure
     return storage.waits, storage.held
