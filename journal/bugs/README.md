@@ -144,6 +144,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job that woke after its successor took the run back](a-woken-job-takes-its-run-back.md)
 - [A job whose last save failed exited with 0](a-failed-last-save-ends-well.md)
 - [A second `Trainer` inherited the first one's patience](a-second-trainer-inherits-patience.md)
+- [A wrong export that a restart moves aside can lack its mark](a-wrong-export-that-is-moved-aside-has-no-mark.md)
 - [`eval_on_start` ended a restarted job](an-evaluation-on-start-stops-a-restart.md)
 - [A `Trainer` restart loses an epoch's evaluation (open)](a-restart-loses-an-epochs-evaluation.md)
 - [Queued notes gave a restart other bits](queued-notes-change-a-restart.md)

@@ -180,7 +180,7 @@ def test_a_repair_makes_its_block_masks_again(tmp_path_factory, service, split):
 def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(job, unaudited):
     errors = partial(job.errors, {"checkpointer.keep_latest_k": 3})
     good, bad = (job.output / "checkpoint" / n for n in ("step-3", "replayaudit-whole/step-8"))
-    prove_refuse_and_resume(job, errors, good, bad, flip_step=5)
+    prove_refuse_and_resume(job, errors, good, bad, flip_step=5, loses_marks=True)
     assert job.outcome()[0] == unaudited[0]
 
 

@@ -52,10 +52,13 @@ def files_in(folder):
     return {p: p.read_bytes() for p in paths if "replayaudit" not in p.relative_to(folder).parts}
 
 
-def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",), late=False):
+def prove_refuse_and_resume(
+    job, errors, good, bad, flip_step, verifiers=("w",), late=False, loses_marks=False
+):
     """`errors` starts the job. It ends with a fault after `good` and before `bad`.
 
     A verifier that is `late` has not proved `good` yet, and so begins at step 0.
+    One that `loses_marks` is as if it was killed before it had marked the exports.
     """
     folder = Path(job.env.get("REPLAYAUDIT_FOLDER", job.output / "replayaudit"))
     folder.mkdir(parents=True)
@@ -80,6 +83,8 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
     assert files_in(job.output) == before
     assert offer().endswith(f"-verified/{good.name}") and job.grades[good.name] == "clean"
 
+    for mark in list(job.output.rglob(f"*{MARK}")) if loses_marks else ():
+        mark.unlink()
     assert errors(REPLAYAUDIT_HOST="new{rank}") == {""}
     with following(job, errors) as verify:
         assert verify(bad, "v") == {""}

@@ -33,6 +33,7 @@ from replayaudit.record.files import (
     stat_of,
     write_file,
 )
+from replayaudit.torch.checkpoint.keeping import PREVIOUS
 from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.restart import asking
 from replayaudit.torch.settings import TorchSettings
@@ -131,11 +132,15 @@ class DoubtfulExports:
                 write_file(Path(self._entries[new]["mark"]), read_file(mark))
 
     def _follow_earlier(self, export: Path, new: dict[str, Any]) -> None:
-        """Another program may have renamed the export whose entry this one is about to replace."""
+        """Finds the export whose entry this one is about to replace.
+
+        Another program may have renamed it, or any rank of this job may have moved it aside.
+        """
         with contextlib.suppress(*ABSENT, ValueError, KeyError):
             old = json.loads(read_file(self._place_of(new)))
             in_folder = Path(old["mark"]).name == MARK
-            for each in files_in(export.parent):
+            aside = [each / export.name for each in files_in(export.parent / PREVIOUS, "before-*")]
+            for each in [*files_in(export.parent), *aside]:
                 with contextlib.suppress(OSError):
                     status = (each / old["file"] if in_folder else each).stat()
                     is_same = (status.st_size, status.st_mtime_ns) == (
@@ -146,6 +151,8 @@ class DoubtfulExports:
                         mark = each / MARK if in_folder else _beside(each)
                         self._list(each, moved := old | {"mark": str(mark)})
                         self._mark_if_there(moved)
+                        if each in aside:  # A `verify` may have been killed before it marked it.
+                            self._ask("--only", self._place_of(moved).name)
 
     def _list(self, export: Path, entry: dict[str, Any]) -> None:
         above = [each.stat() for each in export.parents]  # They tell a deletion from an unmounting.
